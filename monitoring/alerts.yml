@@ -145,6 +145,22 @@ groups:
           summary: "The log replica on {{ $labels.instance }} lags behind the commits"
           runbook: docs/operations.md#tillerkvloglag
 
+      - alert: TillerkvReplicasDiffer
+        expr: |-
+          increase(tillerkv_scrub_divergent_ranges_total[1h]) > 0
+          or increase(tillerkv_scrub_disputed_ranges_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has found rows that differ between replicas"
+          runbook: docs/operations.md#tillerkvreplicasdiffer
+
+      - alert: TillerkvDamagedRows
+        expr: increase(tillerkv_shard_repaired_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired a damaged row file"
+          runbook: docs/operations.md#tillerkvdamagedrows
+
       - alert: TillerkvDiskError
         expr: tillerkv_log_disk_error == 1 or tillerkv_shard_store_error == 1
         for: 30s

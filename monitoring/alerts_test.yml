@@ -531,3 +531,33 @@ tests:
             exp_annotations:
               summary: a receives over 250 MB/s from other zones
               runbook: docs/operations.md#tillerkvhighcrosszonetraffic
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_scrub_divergent_ranges_total{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_scrub_divergent_ranges_total{job="tillerkv",instance="a"}'
+        values: 0x60 1x60
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvReplicasDiffer
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: critical}
+            exp_annotations:
+              summary: a has found rows that differ between replicas
+              runbook: docs/operations.md#tillerkvreplicasdiffer
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_shard_repaired_files_total{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_shard_repaired_files_total{job="tillerkv",instance="a"}'
+        values: 0x60 1x60
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvDamagedRows
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: a has repaired a damaged row file
+              runbook: docs/operations.md#tillerkvdamagedrows

@@ -132,8 +132,7 @@ class EncodingStore final : public FencedLog, public RowReader, public Administr
   CommitPoint get_commit_point() const override { std::abort(); }
   std::uint64_t confirm_lease() override { std::abort(); }
   void set_standbys(std::vector<std::string> /*addresses*/) override { std::abort(); }
-  void pin_version(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
-  void release_pin(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
+  void pin_version(Version /*version*/) override { std::abort(); }
   Result<void> append_restore_state(const RestoreState& /*state*/) override { std::abort(); }
   Result<void> execute_command(std::string_view /*command*/) override { std::abort(); }
   StoreStatus get_status() const override { std::abort(); }

@@ -108,6 +108,18 @@ std::string format_shard_metrics(const proto::ShardStatus& status) {
   writer.add_value("shard_assigned", "Shards that are assigned to the server.", status.shards_size());
   writer.add_value("shard_missing", "Assigned shards that are not yet completely copied.", missing_count);
   writer.add_value("shard_copied_bytes_total", "Bytes copied from other replicas.", status.copied_bytes());
+  const proto::ScrubCounts& scrub = status.scrub_counts();
+  writer.add_value("scrub_verified_bytes_total", "File bytes whose checksums a scrub has verified.",
+                   scrub.verified_file_bytes());
+  writer.add_value("scrub_compared_bytes_total", "Row bytes that equaled another replica's.", scrub.compared_bytes());
+  writer.add_value("scrub_skipped_ranges_total", "Ranges that no other replica could compare.",
+                   scrub.skipped_range_count());
+  writer.add_value("scrub_divergent_ranges_total", "Ranges that two other replicas overruled.",
+                   scrub.divergent_range_count());
+  writer.add_value("scrub_disputed_ranges_total", "Ranges on which no two replicas agreed.",
+                   scrub.disputed_range_count());
+  writer.add_value("shard_repaired_files_total", "Files whose damaged blocks were removed.",
+                   scrub.damaged_file_count());
   writer.add_value("shard_disk_bytes", "Size of the row store.", status.disk_bytes());
   writer.add_value("shard_pinned_bytes", "Disk space that only open snapshots retain.", status.pinned_bytes());
   writer.add_value("shard_max_pinned_bytes", "Above this, the oldest snapshots fail.", status.max_pinned_bytes());

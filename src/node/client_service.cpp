@@ -20,13 +20,8 @@ constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 
 Result<void> relay_pins(const proto::Message& message, RowReader& rows) {
   const proto::PinRequest& request = message.pin_request();
-  if (std::cmp_greater(std::max(request.versions_size(), request.releases_size()), kMaxPinsPerClient)) {
-    return reject_message(message);
-  }
-  for (int index = 0; index < request.versions_size(); ++index) {
-    rows.pin_version(request.versions(index), get_holder_id(request.holder_ids(), index));
-  }
-  for (const auto& release : request.releases()) rows.release_pin(release.version(), release.holder_id());
+  if (std::cmp_greater(request.versions_size(), kMaxPinsPerClient)) return reject_message(message);
+  for (const Version version : request.versions()) rows.pin_version(version);
   return {};
 }
 
@@ -181,7 +176,6 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
                                     request.known_point().index()));
   }
   request.mutable_known_point()->clear_tag();
-  request.clear_copy_options();
   const std::uint64_t request_id = request.id();
   // No commit soon follows a read that waits for its client's earlier replies, or for a version that may not exist.
   const bool needs_slot = request.starts_transaction() && request.version() <= request.known_point().version() &&

@@ -48,8 +48,8 @@ std::string encode_header(const RecordHeader& header, std::size_t payload_bytes)
   bytes.reserve(payload_bytes + 64);
   bytes.resize(kChecksumBytes);
   bytes += static_cast<char>(header.cluster_version);
-  for (const auto field :
-       {header.epoch, header.index, header.last_version, header.history_time_ms, header.commit_time_ms}) {
+  for (const auto field : {header.epoch, header.index, header.last_version, header.history_time_ms,
+                           header.commit_time_ms, header.gc_state.watermark, header.gc_state.pinned_version}) {
     append_varint(bytes, field);
   }
   return bytes;
@@ -149,6 +149,7 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
   record->has_packed_entries_ = format_version <= kPackedFormatVersion;
   if (!record->has_packed_entries_) {
     record->header_.commit_time_ms = reader.read_varint();
+    record->header_.gc_state = {reader.read_varint(), reader.read_varint()};
     record->header_.cluster_version = format_version;
   }
   record->topology_offset_ = bytes.size() - reader.get_remaining().size();

@@ -21,6 +21,14 @@ namespace tillerkv {
 // The first record of every log has this epoch, index and version, and holds the initial topology.
 inline constexpr CommitPoint kGenesisPoint{.version = 1, .epoch = 1, .index = 1};
 
+// What the replicas agree on for garbage collection. A field is 0 while the leader knows no value.
+struct GcState {
+  // A version below the highest value of any record has expired on every replica.
+  Version watermark = 0;
+  // The oldest snapshot that a client has just renewed.
+  Version pinned_version = 0;
+};
+
 struct RecordHeader {
   std::uint64_t epoch = 0;
   std::uint64_t index = 0;
@@ -32,6 +40,7 @@ struct RecordHeader {
   // records of formats 1 and 2.
   std::uint64_t commit_time_ms = 0;
   ClusterVersion cluster_version = kMinClusterVersion;  // The format of the record.
+  GcState gc_state;                                     // Absent in formats 1 and 2.
 
   CommitPoint get_point() const { return {last_version, epoch, index}; }
 };

@@ -32,7 +32,8 @@ enum class Service : std::uint8_t {
   watch = 5,
   admin = 6,
   follower = 7,
-  staging = 8
+  staging = 8,
+  repair = 9
 };
 
 // What an outgoing connection waits for. The handshake timeout of the host bounds all of it.

@@ -69,8 +69,7 @@ class RowReader {
   // - `overloaded` or `timeout`.
   virtual void read_rows(RowQuery query, Callback callback) = 0;
   // Retains `version` and all later ones for the time that protocol/pins.h states. Holders renew by calling again.
-  virtual void pin_version(Version version, std::uint64_t holder_id) = 0;
-  virtual void release_pin(Version version, std::uint64_t holder_id) = 0;
+  virtual void pin_version(Version version) = 0;
 };
 
 }  // namespace tillerkv

@@ -71,7 +71,7 @@ TEST_P(RowReaderContract, LargeScanContinuesAtResumeKey) {
 TEST_P(RowReaderContract, RenewedPinOutlastsRetention) {
   const CommitPoint point = set_value("item", "sword");
   for (int count = 0; count < 90; ++count, run_for(1s)) {
-    follower.execute_task([&] { follower.store->get_row_reader().pin_version(point.version, /*holder_id=*/1); });
+    follower.execute_task([&] { follower.store->get_row_reader().pin_version(point.version); });
     set_value("item", "shield");
   }
   EXPECT_EQ(get_value("item", point), "sword");

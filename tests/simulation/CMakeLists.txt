@@ -26,7 +26,8 @@ add_test(NAME simulation_replay COMMAND bash -c "
   diff <(echo \"$first\") <(echo \"$second\")" $<TARGET_FILE:simulator>)
 
 # Each test passes only if a check fails without the safeguard.
-foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_after_gap durable_abort fence gap_conflicts
+foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_after_gap
+                  copy_differing_rows durable_abort fence gap_conflicts
                   replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version
                   keep_caller_id outcome_generation reserved_sequences session_sequence_gap sessionless_abort
                   unknown_session_opening)

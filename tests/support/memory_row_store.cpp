@@ -1,6 +1,7 @@
 #include "tests/support/memory_row_store.h"
 
 #include <mutex>
+#include <ranges>
 #include <set>
 
 #include "common/logging.h"
@@ -172,14 +173,22 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     reply.clear_values();
     reply.clear_ranges();
     for (ByteReader keys(request.keys()); !keys.is_at_end() && reply.values().size() <= options_.reply_bytes;) {
-      append_optional_value(*reply.mutable_values(), read_value(keys.read_string(), version));
+      const std::string_view key = keys.read_string();
+      if (find_damage(key, get_successor_key(key))) return record_damage();
+      append_optional_value(*reply.mutable_values(), read_value(key, version));
     }
     std::size_t reply_bytes = reply.values().size();
     for (const auto& range : request.ranges()) {
       proto::RangeReply& output = *reply.add_ranges();
       if (range.begin() >= range.end()) continue;
       const auto first = state_.rows.lower_bound(range.begin());
-      const auto last = state_.rows.lower_bound(range.end());
+      const std::optional<std::string> damaged_key = find_damage(range.begin(), range.end());
+      if (damaged_key) {
+        const auto error = record_damage();
+        if (range.is_reverse() || damaged_key == range.begin()) return error;
+        output.set_resume_key(*damaged_key);
+      }
+      const auto last = state_.rows.lower_bound(damaged_key.value_or(range.end()));
       if (range.is_reverse()) {
         scan_rows(std::reverse_iterator(last), std::reverse_iterator(first), range, version, reply_bytes, output);
       } else {
@@ -190,9 +199,68 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     return {};
   }
 
+  Result<RowChanges> read_changes(const KeyRange& range, Version base_version, Version last_version) override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::read));
+    const std::lock_guard lock(mutex_);
+    if (base_version < state_.gc_watermark) {
+      return make_error(ErrorCode::transaction_too_old, "version {} is below the GC watermark", base_version);
+    }
+    RowChanges changes{range.end, last_version};
+    std::map<Version, std::string> entries;
+    std::size_t bytes = 0;
+    for (auto row = state_.rows.lower_bound(range.begin); row != state_.rows.end() && row->first < changes.end; ++row) {
+      const auto& [key, versions] = *row;
+      const auto first = versions.upper_bound(base_version);
+      const auto end = versions.upper_bound(last_version);
+      auto last = first;
+      for (; last != end && bytes <= options_.change_bytes; ++last)
+        bytes += 1 + key.size() + last->second.value_or("").size();
+      if (last != end) {
+        changes =
+            key == range.begin ? RowChanges{get_successor_key(key), last->first - 1} : RowChanges{key, last_version};
+      }
+      for (const auto& [version, value] : std::ranges::subrange(first, key < changes.end ? last : first)) {
+        append_mutation(entries[version], {value ? MutationType::set : MutationType::clear, key, value.value_or("")});
+      }
+    }
+    for (const auto& [version, mutations] : entries) {
+      append_varint(changes.entries, version);
+      append_string(changes.entries, mutations);
+    }
+    return changes;
+  }
+
   std::optional<Error> get_damage() const override {
     const std::lock_guard lock(mutex_);
     return damage_;
+  }
+
+  std::vector<RowFile> list_files(const KeyRange& range) override { return {{"rows", estimate_size(range)}}; }
+
+  Result<void> verify_file(const std::string& /*name*/) override {
+    const std::lock_guard lock(mutex_);
+    return durable_state_.damaged_ranges.empty() ? Result<void>() : record_damage();
+  }
+
+  Result<FileDamage> locate_damage() override {
+    const std::lock_guard lock(mutex_);
+    if (durable_state_.damaged_ranges.empty()) return make_error(ErrorCode::corruption, "no range is damaged");
+    return FileDamage{"rows", durable_state_.damaged_ranges};
+  }
+
+  Result<void> remove_damage(const FileDamage& damage) override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
+    const std::lock_guard lock(mutex_);
+    for (const KeyRange& range : damage.ranges) {
+      if (std::erase(durable_state_.damaged_ranges, range) == 0) continue;
+      for (auto* rows : {&state_.rows, &durable_state_.rows}) {
+        for (auto row = rows->lower_bound(range.begin); row != rows->end() && row->first < range.end;) {
+          row->second.erase(std::prev(row->second.end()));
+          row = row->second.empty() ? rows->erase(row) : std::next(row);
+        }
+      }
+    }
+    return {};
   }
 
   std::uint64_t estimate_size(const KeyRange& range) override {
@@ -264,6 +332,19 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     return options_.inject_error ? options_.inject_error(operation) : Result<void>();
   }
 
+  // Returns the first damaged key in [begin, end).
+  std::optional<std::string> find_damage(std::string_view begin, std::string_view end) const {
+    std::string_view first_key = end;
+    for (const KeyRange& range : durable_state_.damaged_ranges) {
+      if (range.end > begin) first_key = std::min(first_key, std::max<std::string_view>(begin, range.begin));
+    }
+    return first_key < end ? std::optional(std::string(first_key)) : std::nullopt;
+  }
+
+  std::unexpected<Error> record_damage() {
+    return std::unexpected(damage_.emplace(format_error(ErrorCode::corruption, "block checksum mismatch")));
+  }
+
   std::optional<std::string_view> read_value(std::string_view key, Version version) const {
     const auto row = state_.rows.find(key);
     return row == state_.rows.end() ? std::nullopt : find_value(row->second, version);
@@ -326,7 +407,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
       if (!value) continue;
       append_row(*output.mutable_rows(), row->first, *value);
       output.set_row_count(output.row_count() + 1);
-      if (output.row_count() == range.limit()) return;
+      if (output.row_count() == range.limit()) return output.clear_resume_key();
     }
   }
 

@@ -19,6 +19,8 @@ struct MemoryRowState {
   std::map<std::string, std::map<Version, std::optional<std::string>>, std::less<>> rows;
   std::string metadata;
   Version gc_watermark = 0;
+  // Reads of these keys fail. The removal of the damage loses the newest version of each.
+  std::vector<KeyRange> damaged_ranges;
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
   std::optional<Error> space_error;
@@ -38,6 +40,7 @@ struct MemoryRowStoreOptions {
   std::function<PinUsage()> get_pin_usage;  // Optional.
   // Small values make partial replies frequent.
   std::size_t reply_bytes = kReadReplyBytes;
+  std::size_t change_bytes = 4096;
   std::size_t max_scanned_keys = 10'000;  // Per range, tombstones included; at least 1.
 };
 

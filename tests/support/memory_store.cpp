@@ -243,8 +243,7 @@ class MemoryRowReader : public RowReader {
     reads_.emplace_back(std::move(query), std::move(callback));
     timer_->start(Duration::zero());
   }
-  void pin_version(Version /*version*/, std::uint64_t /*holder_id*/) override {}
-  void release_pin(Version /*version*/, std::uint64_t /*holder_id*/) override {}
+  void pin_version(Version /*version*/) override {}
 
  private:
   void answer_reads() {

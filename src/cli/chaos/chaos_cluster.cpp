@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "cli/admin/cluster_scrub.h"
 #include "cli/admin/diagnosis.h"
 #include "cli/admin/query_set.h"
 #include "cli/admin/zone_health.h"
@@ -100,6 +101,18 @@ Result<void> ChaosCluster::wait_for_redundancy() {
   });
   if (!result) result.error().message += fmt::format("; {}", fmt::join(list_problems(state), "; "));
   return result;
+}
+
+Result<void> ChaosCluster::scrub_replicas() {
+  std::uint64_t difference_count = 0;
+  RETURN_IF_ERROR(wait_until("a complete scrub", [&] {
+    const ScrubResult result = scrub_cluster(collect_state(), {"", std::string(kKeySpaceEnd)}, kWaitTimeout);
+    difference_count = result.counts.divergent_range_count() + result.counts.disputed_range_count();
+    return difference_count > 0 || (result.is_complete() && result.counts.compared_bytes() > 0);
+  }));
+  if (difference_count == 0) return {};
+  return make_error(ErrorCode::corruption, "the replicas differ in {} range(s), which their logs name",
+                    difference_count);
 }
 
 Result<void> ChaosCluster::wait_until(std::string_view description, const std::function<bool()>& is_satisfied) {

@@ -36,6 +36,8 @@ class ChaosCluster {
   Result<Leader> wait_for_leader(std::uint64_t previous_epoch);
   // Waits until every log and shard replica works, so that the next table fault is within the tolerated set.
   Result<void> wait_for_redundancy();
+  // Scrubs until a pass is complete. Fails if two replicas differ without a failed checksum.
+  Result<void> scrub_replicas();
   Result<void> wait_until(std::string_view description, const std::function<bool()>& is_satisfied);
   Result<void> sleep_for(Duration duration);
 

@@ -2,7 +2,10 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
+#include <future>
 
+#include "cli/admin/cluster_scrub.h"
 #include "cli/admin/topology_change.h"
 #include "protocol/topology.h"
 
@@ -19,6 +22,24 @@ constexpr Duration kMaxZoneOutage = 4s;
 constexpr Duration kMaxStall = 64ms;
 constexpr int kStallsPerFault = 10;
 constexpr int kFailoverWeightFactor = 20;
+// About the duration of the repair of one block.
+constexpr Duration kMaxRepairDuration = 1500ms;
+
+// Does nothing if there is no table, or a compaction has just deleted the selected one.
+void flip_table_bit(const fs::path& directory, std::mt19937_64& random) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    if (entry.path().extension() == ".sst") paths.push_back(entry.path());
+  }
+  if (paths.empty()) return;
+  std::fstream file(paths[random() % paths.size()], std::ios::in | std::ios::out | std::ios::binary | std::ios::ate);
+  const std::streamoff size = file.tellg();
+  if (size <= 0) return;
+  const auto offset = static_cast<std::streamoff>(random() % size);
+  const int byte = file.seekg(offset).get();
+  file.seekp(offset).put(static_cast<char>(byte ^ (1 << (random() % 8))));
+}
 
 }  // namespace
 
@@ -36,6 +57,7 @@ std::span<const FaultInjector::Kind> FaultInjector::get_kinds() {
       {"pause-table", Target::table, 2, &FaultInjector::suspend_table, SIGSTOP},
       {"stop-table", Target::table, 1, &FaultInjector::suspend_table, SIGTERM},
       {"wipe-table", Target::table, 1, &FaultInjector::wipe_table, SIGKILL},
+      {"damage-table", Target::table, 1, &FaultInjector::damage_table, SIGKILL},
       {"restore-table", Target::table, 1, &FaultInjector::restore_table, SIGKILL},
       {"restart-all", Target::table, 1, &FaultInjector::restart_everything, SIGKILL},
       {"drain-table", Target::table, 1, &FaultInjector::drain_table, 0},
@@ -185,6 +207,20 @@ Result<void> FaultInjector::wipe_table(int signal) {
   return resume_table(table, /*is_reboot=*/random_() % 2 == 0);
 }
 
+// A scrub finds the damage. In half of the cases, the server is killed during the repair.
+Result<void> FaultInjector::damage_table(int signal) {
+  const std::size_t table = draw_element(cluster_.list_servers("table"));
+  flip_table_bit(cluster_.get_server(table).data_directory + "/rows/newest", random_);
+  if (random_() % 2 == 0) {
+    const auto scrub = std::async(std::launch::async, scrub_cluster, cluster_.collect_state(),
+                                  KeyRange{"", std::string(kKeySpaceEnd)}, kMaxRepairDuration);
+    RETURN_IF_ERROR(cluster_.sleep_for(draw_duration(kMaxRepairDuration)));
+    RETURN_IF_ERROR(cluster_.suspend_servers({table}, signal));
+    RETURN_IF_ERROR(cluster_.resume_server(table));
+  }
+  return cluster_.scrub_replicas();
+}
+
 Result<void> FaultInjector::restore_table(int signal) {
   const std::size_t table = draw_element(cluster_.list_servers("table"));
   const std::string data_directory = cluster_.get_server(table).data_directory;
@@ -218,7 +254,7 @@ Result<void> FaultInjector::restart_everything(int signal) {
   return {};
 }
 
-// A drain takes a minute or more, so it continues during the following faults.
+// The drain continues during the following faults.
 Result<void> FaultInjector::drain_table(int /*signal*/) {
   RETURN_IF_ERROR(cluster_.wait_until("all table servers to join", [&] {
     return cluster_.collect_state().topology.servers_size() == std::ssize(table_names_);

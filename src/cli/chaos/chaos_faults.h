@@ -63,6 +63,7 @@ class FaultInjector {
   Result<void> suspend_zone(int signal);
   Result<void> wipe_zone(int signal);
   Result<void> wipe_table(int signal);
+  Result<void> damage_table(int signal);
   Result<void> restore_table(int signal);
   Result<void> restart_everything(int signal);
   Result<void> drain_table(int signal);

@@ -75,6 +75,7 @@ Result<void> record_local_run(const LocalRunArguments& arguments, checker::Histo
   note_error(inject_faults(arguments, injector));
   note_error(cluster.resume_all_servers());
   if (result.errors.empty()) note_error(cluster.wait_for_redundancy());
+  if (result.errors.empty()) note_error(cluster.scrub_replicas());
   note_error((*load)->finish_load(history));
   note_error(cluster.sleep_for(0s));
   result.faults = injector.get_faults();

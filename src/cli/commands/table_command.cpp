@@ -197,6 +197,8 @@ void add_table_command(CLI::App& app) {
                        "Rate at which this server copies shards from others");
   command.add_option("--copy-rows-per-second", options.shard.copy_rows_per_second, "The same limit in rows")
       ->check(CLI::Range(1, 1'000'000'000));
+  add_duration_option(command, "--scrub-interval", options.shard.scrub_interval, 1s,
+                      "The time over which each background scrub is spread");
   command.add_option("--read-threads", options.shard.read_thread_count, "Threads that serve reads")
       ->check(CLI::Range(1, 256));
   add_duration_option(command, "--version-retention", options.shard.version_retention, 1s,

@@ -15,7 +15,7 @@ using Json = nlohmann::ordered_json;
 enum class ExitCode {
   success = 0,
   not_found = 1,             // The key is absent, or the transaction is not committed.
-  verification_failure = 1,  // Of `bench`.
+  verification_failure = 1,  // Of `bench` or `scrub`.
   invalid_input = 2,
   failure = 3,
   unavailable = 4,

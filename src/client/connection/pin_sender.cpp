@@ -28,12 +28,12 @@ void PinSender::add_pin(Version version, bool is_urgent) {
   pin.due_time = now;
   if (connections_.get_active_id() == 0) return;
   pin.is_sent = true;
-  send_versions({version}, /*is_release=*/false);
+  send_versions({version});
 }
 
 void PinSender::remove_pin(Version version) {
   const auto pin = pins_.find(version);
-  if (pin != pins_.end() && --pin->second.snapshot_count == 0 && !pin->second.is_sent) pins_.erase(pin);
+  if (pin != pins_.end() && --pin->second.snapshot_count == 0) pins_.erase(pin);
 }
 
 void PinSender::handle_timer() {
@@ -49,27 +49,21 @@ bool PinSender::send_updates(bool is_renewal) {
   if (connections_.get_active_id() == 0) return false;
   const Instant now = loop_.get_time();
   std::vector<Version> open_versions;
-  std::vector<Version> closed_versions;
   for (auto& [version, pin] : pins_) {
-    if (pin.snapshot_count == 0) {
-      closed_versions.push_back(version);
-    } else if (pin.is_sent ? is_renewal : pin.due_time <= now) {
+    if (pin.is_sent ? is_renewal : pin.due_time <= now) {
       pin.is_sent = true;
       open_versions.push_back(version);
     }
   }
-  for (const Version version : closed_versions) pins_.erase(version);
-  send_versions(open_versions, /*is_release=*/false);
-  send_versions(closed_versions, /*is_release=*/true);
+  send_versions(open_versions);
   return !open_versions.empty();
 }
 
-void PinSender::send_versions(const std::vector<Version>& versions, bool is_release) {
+void PinSender::send_versions(const std::vector<Version>& versions) {
   for (std::size_t index = 0; index < versions.size();) {
-    if (holder_id_ == 0) holder_id_ = loop_.draw_random();
     proto::Message message;
     for (const std::size_t end = std::min(versions.size(), index + kMaxPinsPerClient); index < end; ++index) {
-      (is_release ? append_release : append_pin)(*message.mutable_pin_request(), versions[index], holder_id_);
+      message.mutable_pin_request()->add_versions(versions[index]);
     }
     connections_.send_message(connections_.get_active_id(), message);
   }
@@ -77,11 +71,7 @@ void PinSender::send_versions(const std::vector<Version>& versions, bool is_rele
 
 void PinSender::close() {
   timer_.reset();
-  std::vector<Version> versions;
-  for (const auto& [version, pin] : std::exchange(pins_, {})) {
-    if (pin.is_sent) versions.push_back(version);
-  }
-  send_versions(versions, /*is_release=*/true);
+  pins_.clear();
 }
 
 }  // namespace tillerkv::client

@@ -9,8 +9,8 @@
 
 namespace tillerkv::client {
 
-// Keeps the versions of the open snapshots pinned, through whichever node is active, and releases the closed ones. A
-// snapshot that closes within about 100 ms sends nothing.
+// Keeps the versions of the open snapshots pinned, through whichever node is active. A snapshot that closes within
+// about 100 ms sends nothing.
 class PinSender {
  public:
   PinSender(EventLoop& loop, NodeConnections& connections, NodeSelector& selector);
@@ -20,26 +20,24 @@ class PinSender {
   void remove_pin(Version version);
   // Sends the pins that are due or have been sent before.
   void send_pins() { send_updates(/*is_renewal=*/true); }
-  // Releases all pins, so it must precede NodeConnections::close.
   void close();
 
  private:
   struct Pin {
-    std::size_t snapshot_count = 0;  // 0 until the release is sent.
+    std::size_t snapshot_count = 0;
     Instant due_time;
     bool is_sent = false;
   };
 
   void handle_timer();
-  // Sends the releases, the new pins that are due, and with `is_renewal` the others. Returns whether it sent a pin.
+  // Sends the new pins that are due, and with `is_renewal` the others. Returns whether it sent a pin.
   bool send_updates(bool is_renewal);
-  void send_versions(const std::vector<Version>& versions, bool is_release);
+  void send_versions(const std::vector<Version>& versions);
 
   EventLoop& loop_;
   NodeConnections& connections_;
   NodeSelector& selector_;
   std::map<Version, Pin> pins_;
-  std::uint64_t holder_id_ = 0;
   Instant renewal_time_ = Instant::min();
   std::unique_ptr<Timer> timer_;  // Null after close.
 };

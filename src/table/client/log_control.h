@@ -4,7 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "protocol/conversions.h"
+#include "protocol/log_record.h"
 #include "protocol/topology.h"
 #include "store/administration.h"
 
@@ -34,6 +34,8 @@ class LogControl {
   virtual std::uint64_t get_committed_bytes() const = 0;
   // Allows the replicas to discard the records through `index`. A lower value than before is ignored.
   virtual void set_trim_index(std::uint64_t index) = 0;
+  // Puts `state` into the header of each later batch.
+  virtual void set_gc_state(const GcState& state) = 0;
 };
 
 }  // namespace tillerkv

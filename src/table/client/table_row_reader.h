@@ -13,8 +13,7 @@ class TableRowReader : public RowReader {
   TableRowReader(EventLoop& loop, const ReplicaDiscovery& discovery) : loop_(loop), discovery_(discovery) {}
 
   void read_rows(RowQuery query, Callback callback) override;
-  void pin_version(Version version, std::uint64_t holder_id) override { open_router().pin_version(version, holder_id); }
-  void release_pin(Version version, std::uint64_t holder_id) override { open_router().release_pin(version, holder_id); }
+  void pin_version(Version version) override { open_router().pin_version(version); }
 
   // The first call connects to the shard replicas. A store that never reads needs no such connections.
   ReadRouter& open_router() { return router_ ? *router_ : router_.emplace(loop_, discovery_); }

@@ -93,8 +93,7 @@ void MovePlan::add_incoming(int index, const std::string& target) {
 
 bool MovePlan::can_serve_copy(int index, bool is_rebuild) const {
   const proto::Shard& shard = get_shard(index);
-  // A copy may lack a snapshot that was opened while it ran. Moves therefore copy a shard in turn, which leaves
-  // the snapshot on two replicas. Redundancy of the newest rows comes first, so rebuilds leave it on one.
+  // Only redundancy justifies the load of two copies on the same sources.
   if (std::ranges::count_if(shard.incoming(), std::bind_front(&MovePlan::is_copying, this, index)) >=
       (is_rebuild ? kShardReplicaCount - 1 : 1)) {
     return false;
@@ -106,9 +105,8 @@ bool MovePlan::can_serve_copy(int index, bool is_rebuild) const {
          });
 }
 
-// A snapshot can open at a past version after a copy has ended. The last replica with the full history therefore
-// stays until another one has it; its own copy then includes the snapshots opened before. Redundancy comes first if
-// no other replica works.
+// A replica can lack history after a repair or a log gap. The last one with the full history therefore stays until
+// another one has it. Redundancy comes first if no other replica works.
 bool MovePlan::can_move_replica(int index, const Server& source) const {
   const proto::Shard& shard = get_shard(index);
   if (contains_name(shard.outgoing(), source.name) || !can_serve_copy(index, /*is_rebuild=*/false)) return false;

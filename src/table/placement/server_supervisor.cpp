@@ -63,6 +63,7 @@ void ServerSupervisor::handle_snapshot(LogSnapshot snapshot) {
   adopt_topology();
   sample_progress();
   request_flushes();
+  update_gc_state();
   trim_flushed_records();
   if (log_.committed_topology != topology_) delay_outage_records();
   publish_summary();
@@ -120,6 +121,16 @@ void ServerSupervisor::request_flushes() {
       monitor.request_flush(status->flushed_index() + 1);
     }
   }
+}
+
+void ServerSupervisor::update_gc_state() {
+  ShardStatuses statuses;
+  for (const auto& [name, monitor] : monitors_) {
+    if (monitor.get_status()) statuses.emplace_hint(statuses.end(), name, monitor.get_status());
+  }
+  GcState state = plan_gc_state(*topology_, statuses, state_->gc_state.get_value().watermark);
+  state.watermark = std::min(state.watermark, get_progress().point.version);
+  state_->gc_state.set_value(state);
 }
 
 // Commits, also that of the newest topology, may wait for the space that only a trim frees on the log disks.
@@ -256,7 +267,7 @@ std::optional<Error> ServerSupervisor::find_write_error() const {
 }
 
 // Rows that were deleted to relieve full disks take space until their history has expired. A move
-// needs the full history on another replica to start, and on its target to end.
+// needs the full history on another replica to start, and on its target to end. A pin needs a record that holds it.
 bool ServerSupervisor::needs_history_time() const {
   const auto has_old_history = [this](const auto& entry) {
     const proto::ShardStatus* const status = entry.second.get_status();
@@ -268,7 +279,8 @@ bool ServerSupervisor::needs_history_time() const {
              return report.is_durable() && !report.has_full_history();
            });
   };
-  return std::ranges::any_of(log_.topology->shards(), &proto::Shard::incoming_size) ||
+  return state_->gc_state.get_value().pinned_version != 0 ||
+         std::ranges::any_of(log_.topology->shards(), &proto::Shard::incoming_size) ||
          std::ranges::any_of(monitors_, has_recent_copy) || std::ranges::any_of(monitors_, has_old_history);
 }
 

@@ -8,6 +8,7 @@
 #include "common/guarded.h"
 #include "protocol/conversions.h"
 #include "table/placement/commit_throttle.h"
+#include "table/placement/gc_planning.h"
 #include "table/placement/outage_tracker.h"
 #include "table/placement/server_monitor.h"
 #include "table/placement/shard_age_tracker.h"
@@ -62,6 +63,7 @@ struct SupervisionState {
   // New batches wait while the committed offset is above the limit.
   std::atomic<std::int64_t> limit_offset = std::numeric_limits<std::int64_t>::max();
   Guarded<std::string> limit_reason;
+  Guarded<GcState> gc_state;
   Guarded<std::shared_ptr<const ServerSummary>> summary;  // Never null.
 };
 
@@ -90,6 +92,7 @@ class ServerSupervisor {
   void adopt_topology();
   void sample_progress();
   void request_flushes();
+  void update_gc_state();
   void trim_flushed_records();
   void delay_outage_records();
   std::uint64_t get_retention_index() const;

@@ -85,6 +85,7 @@ void TableManager::trim_log(const Plan& plan) {
 
 void TableManager::execute_plan(Plan plan) {
   is_planning_ = false;
+  log_.set_gc_state(state_->gc_state.get_value());
   filling_server_ = plan.filling_server;
   disk_limit_offset_ = filling_server_.empty() ? std::numeric_limits<std::int64_t>::max()
                                                : get_committed_offset() + options_.filling_disk_commit_bytes;

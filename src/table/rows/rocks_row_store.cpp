@@ -14,6 +14,7 @@
 #include "table/rows/buffer/empty_ranges.h"
 #include "table/rows/cache/cache_preloader.h"
 #include "table/rows/layered_scan.h"
+#include "table/rows/rocksdb/damaged_blocks.h"
 #include "table/rows/rocksdb/row_database.h"
 #include "table/rows/rocksdb/saved_records.h"
 
@@ -202,12 +203,38 @@ class RocksRowStore final : public RowStore {
     return has_progress(reply) ? Result<void>() : result;
   }
 
+  Result<RowChanges> read_changes(const KeyRange& range, Version base_version, Version last_version) override {
+    const std::shared_ptr<const ReadView> view = get_view();
+    RETURN_IF_ERROR(check_retention(base_version));
+    return database_.read_changes(*view, {range.begin, range.end, base_version, last_version});
+  }
+
   std::optional<Error> get_damage() const override {
     // Other replicas would otherwise erase their stores, until a read finds the damage again.
     if (is_rebuild_suspended_) {
       return format_error(ErrorCode::corruption, "the rebuild of the damaged rows waits for an intact replica");
     }
     return damage_detector_.get_damage();
+  }
+
+  std::vector<RowFile> list_files(const KeyRange& range) override {
+    return list_table_files(database_.get_tables(), range);
+  }
+
+  Result<void> verify_file(const std::string& name) override {
+    Result<void> result = damage_detector_.repeat_read([&] { return verify_table_file(database_.get_tables(), name); });
+    if (!result && result.error().code == ErrorCode::corruption) damage_detector_.record_file_damage(result.error());
+    return result;
+  }
+
+  Result<FileDamage> locate_damage() override {
+    const std::optional<Error> damage = get_damage();
+    if (!damage) return make_error(ErrorCode::unavailable, "the row store knows no damaged file");
+    return locate_damaged_blocks(database_.get_tables(), *damage);
+  }
+
+  Result<void> remove_damage(const FileDamage& damage) override {
+    return empty_damaged_blocks(database_.get_tables(), damage);
   }
 
   std::uint64_t estimate_size(const KeyRange& range) override {
@@ -307,13 +334,17 @@ class RocksRowStore final : public RowStore {
     }
   }
 
+  // Must follow get_view: a view holds every version at or above any GC watermark that is read after it.
+  Result<void> check_retention(Version version) const {
+    const Version gc_watermark = gc_watermark_;
+    if (version >= gc_watermark) return {};
+    return make_error(ErrorCode::transaction_too_old, "version {} is below GC watermark {}", version, gc_watermark);
+  }
+
   // After `corruption`, `reply` is valid, and ends before the damage.
   Result<void> read_layers(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
-    // The view holds every version at or above any GC watermark that is read after it.
     const std::shared_ptr<const ReadView> view = get_view();
-    if (const Version gc_watermark = gc_watermark_; version < gc_watermark) {
-      return make_error(ErrorCode::transaction_too_old, "version {} is below GC watermark {}", version, gc_watermark);
-    }
+    RETURN_IF_ERROR(check_retention(version));
     reply.clear_values();
     reply.clear_ranges();
     Result<void> result = read_keys(*view, request.keys(), version, *reply.mutable_values());
@@ -433,6 +464,7 @@ class RocksRowStore final : public RowStore {
   Result<void> write_entries(std::span<const VersionedMutations> entries, std::string_view metadata) {
     const std::size_t old_bytes = active_buffer_->get_charged_bytes();
     if (auto result = apply_entries(entries); !result) {
+      if (result.error().code == ErrorCode::corruption) damage_detector_.record_file_damage(result.error());
       // The buffer holds a part of the call, so it must never be flushed.
       record_failure(result.error());
       return result;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 #include <xxhash.h>
 
 #include <memory>
@@ -58,6 +59,17 @@ struct Scan {
   const EmptyRanges* empty_ranges = nullptr;  // Optional: what scan_layers may skip.
 };
 
+// Selects the writes to [begin, end) after `base_version` and through `last_version`.
+struct WriteScan {
+  std::string_view begin;
+  std::string_view end;
+  Version base_version = 0;
+  Version last_version = 0;
+};
+// Returns false to end the visit.
+using WriteVisitor = absl::FunctionRef<bool(std::string_view key, const RowVersion& row)>;
+using ClearVisitor = absl::FunctionRef<void(std::string_view begin, std::string_view end, Version version)>;
+
 // Visits the keys that one layer holds in the range of a Scan, in scan order.
 class LayerCursor {
  public:
@@ -94,6 +106,19 @@ class RowLayer {
 
   // The cursor is unpositioned. The layer and the bounds of `scan` must outlive it.
   virtual std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const = 0;
+  // Visits the writes of `scan`, ascending by key and then by version. It may include other versions of those keys,
+  // and does include the one before each selected delta. The default is for layers with one version of each key.
+  virtual Result<void> visit_writes(const WriteScan& scan, WriteVisitor visit) const {
+    const auto cursor = create_cursor({.begin = scan.begin, .end = scan.end, .version = scan.last_version});
+    RETURN_IF_ERROR(cursor->seek_key(scan.begin));
+    for (const LayerCursor::Position& position = cursor->get_position(); !position.is_at_end;) {
+      if (position.row && !visit(position.key, *position.row)) break;
+      RETURN_IF_ERROR(position.is_suspended ? cursor->seek_key(std::string(position.key)) : cursor->advance_key());
+    }
+    return {};
+  }
+  // Visits the cleared ranges that overlap the range of `scan`, whatever their versions.
+  virtual void visit_cleared_ranges(const WriteScan& /*scan*/, ClearVisitor /*visit*/) const {}
   virtual bool has_tombstone(std::string_view /*key*/, Version /*version*/) const { return false; }
   // Returns a range around `key` in which this layer hides all older layers at `version`.
   virtual std::optional<KeyRange> find_cleared_range(std::string_view /*key*/, Version /*version*/) const {

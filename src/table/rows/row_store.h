@@ -23,6 +23,23 @@ struct VersionedMutations {
   std::string_view mutations;  // Packed; without set_versionstamped_key.
 };
 
+// The writes to the keys of a range, up to `end`, after some version and through `last_version`.
+struct RowChanges {
+  std::string end;
+  Version last_version = 0;
+  std::string entries;  // Ascending by version. Each is a varint version and a string of packed mutations.
+};
+
+struct RowFile {
+  std::string name;
+  std::uint64_t bytes = 0;
+};
+
+struct FileDamage {
+  std::string file_name;
+  std::vector<KeyRange> ranges;
+};
+
 // The versions at or above the GC watermark at which reads are expected.
 struct RetainedVersions {
   // All from this one on. Only pins keep the GC watermark below it.
@@ -92,8 +109,21 @@ class RowStore {
   // Returns transaction_too_old if `version` is below the GC watermark. Damage that affects only old versions raises
   // it. Other damage ends the reply early, or gives `corruption` if no value or row precedes it.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
+  // Returns writes that turn the rows of `range` at `base_version` into those at each version through `last_version`.
+  // To stay near kReadReplyBytes, it shortens the range, or covers only earlier versions of the first key.
+  // Its requirements and errors are those of read_rows at `base_version`, but it does not record damage.
+  virtual Result<RowChanges> read_changes(const KeyRange& range, Version base_version, Version last_version) = 0;
   // Why some of the newest rows are unreadable. The store serves the others, and accepts writes. Does not block.
   virtual std::optional<Error> get_damage() const = 0;
+  // The files that may hold the newest rows of `range`.
+  virtual std::vector<RowFile> list_files(const KeyRange& range) = 0;
+  // Reads all of file `name`, unless it is gone. After `corruption`, get_damage reports that.
+  virtual Result<void> verify_file(const std::string& name) = 0;
+  // Returns the key ranges that the damage of one file affects, or an error if only an erasure can remove it.
+  virtual Result<FileDamage> locate_damage() = 0;
+  // Durably removes `damage`. The owner must then reopen the store, and clear and rewrite its ranges, which read as
+  // arbitrary rows at every version before that.
+  virtual Result<void> remove_damage(const FileDamage& damage) = 0;
 
   // Cheap approximations, which may omit unflushed writes. The split key is strictly inside `range`, or empty.
   virtual std::uint64_t estimate_size(const KeyRange& range) = 0;

@@ -126,6 +126,14 @@ std::vector<KeyRange> AvailableRanges::get_ranges() const {
   return ranges;
 }
 
+std::vector<AvailableRanges::Entry> AvailableRanges::list_parts(const KeyRange& range) const {
+  std::vector<Entry> parts;
+  for (auto entry = find_entry(range.begin); entry != entries_.end() && entry->begin < range.end; ++entry) {
+    parts.push_back({std::max(entry->begin, range.begin), std::min(entry->end, range.end), entry->availability});
+  }
+  return parts;
+}
+
 void AvailableRanges::add_range(const KeyRange& range, const Availability& availability, std::string_view merge_begin) {
   const auto next = entries_.begin() + (find_entry(range.begin) - entries_.cbegin());
   if (merge_begin >= range.begin || next == entries_.begin() || std::prev(next)->end != range.begin) {
@@ -154,6 +162,16 @@ std::vector<KeyRange> AvailableRanges::retain_ranges(std::span<const KeyRange> k
     append_range(removed, begin, entry.end);
   }
   return removed;
+}
+
+void AvailableRanges::fill_range(const KeyRange& range) {
+  while (const auto missing = find_missing(range.begin, range.end)) add_range(*missing, {}, /*merge_begin=*/"");
+}
+
+void AvailableRanges::remove_range(const KeyRange& range) {
+  if (!overlaps_range(range)) return;
+  const std::vector<KeyRange> kept{{"", range.begin}, {range.end, std::string(kKeySpaceEnd)}};
+  retain_ranges(kept);
 }
 
 bool AvailableRanges::merge_ranges(const Availability& limit) {

@@ -2,7 +2,6 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
-#include "table/shard/chunk_history.h"
 #include "table/shard/watch_notifier.h"
 
 namespace tillerkv {
@@ -10,8 +9,6 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
 constexpr int kGcWatermarkStepsPerRetention = 60;
-// The time in which a server that starts without rows receives the pins of all open snapshots.
-constexpr Duration kPinCollectionDuration = 3s;
 constexpr Duration kPromptFlushInterval = 1s;
 constexpr std::uint64_t kFirstFlushBytes = std::uint64_t{16} << 20;
 constexpr Duration kMinReopenDelay = 250ms;
@@ -39,20 +36,20 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       handle_notice_(std::move(handle_notice)),
       directory_(loop, identity, /*is_node=*/false, table_addresses,
                  {.handle_change = [this] { handle_directory_change(); }}),
-      copier_(loop, directory_, options,
+      copier_(loop, host.create_loop("shard-copy"), state, directory_, peers_, options,
               {.handle_range_copied = [this] { needs_prompt_flush_ = true; },
-               .handle_write_error = [this](const Error& error) { record_error(error); },
-               .get_store_statistics = [this] { return state_.statistics.get_value(); },
-               .list_pinned_versions =
-                   [this] {
-                     return state_.pins.list_copied_versions(state_.gc_watermark, kMaxCopiedSnapshotCount,
-                                                             loop_.get_time());
-                   }}),
-      timeline_(options.version_retention),
+               .handle_write_error = [this](const Error& error) { record_error(error); }}),
+      scrub_worker_(loop, host.create_loop("shard-scrub"), state),
+      repairer_(loop, scrub_worker_, state, directory_, peers_, copier_,
+                {.request_flush = [this] { needs_prompt_flush_ = true; },
+                 .reopen_store = [this] { stop_store(); },
+                 .handle_write_error = [this](const Error& error) { record_error(error); }}),
+      scrubber_({loop, state, peers_, scrub_worker_, identity.name, std::bind_front(&LogApplier::replace_range, this)},
+                options.scrub_interval),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })),
       repair_timer_(loop.create_timer([this] { advance_repair(); })),
-      gap_timer_(loop.create_timer([this] { check_gap_sources(); })) {
+      gap_timer_(loop.create_timer([this] { cross_gap(); })) {
   open_timer_->start(Duration::zero());
 }
 
@@ -97,12 +94,14 @@ void LogApplier::open_store() {
   watches_.publish_restart(writer_->get_position().point);
   directory_.add_known_point(writer_->get_position().point);
   if (const TopologyPtr& topology = writer_->get_layout().topology) directory_.connect_members(*topology);
-  timeline_ = VersionTimeline(options_.version_retention);
   flushed_bytes_ = rebuild_index_ = 0;
   durable_progress_ = {};
   needs_prompt_flush_ = writer_->get_position().point.index == 0 || has_reported_error_;
   follow_log();
   maintenance_timer_->start(kMaintenanceInterval);
+  repairer_.set_writer(writer_.get());
+  if (damage_) repairer_.start_repair();
+  repairer_.advance_repair();
 }
 
 void LogApplier::handle_store_error(std::uint64_t store_generation, const Error& error) {
@@ -113,8 +112,9 @@ void LogApplier::handle_store_error(std::uint64_t store_generation, const Error&
 void LogApplier::stop_store() {
   follower_.reset();
   record_saver_.reset();
-  gap_sources_.reset();
+  gap_base_.reset();
   copier_.restart_copying(nullptr);
+  repairer_.set_writer(nullptr);
   maintenance_timer_->cancel();
   const bool was_stable = loop_.get_time() - open_time_ >= kStableDuration;
   reopen_delay_ = std::clamp(was_stable ? Duration::zero() : 2 * reopen_delay_, kMinReopenDelay, kMaxReopenDelay);
@@ -139,6 +139,7 @@ void LogApplier::record_damage(const Error& error) {
   has_reported_error_ = true;
   repair_sources_.reset();
   repair_timer_->start(Duration::zero());
+  if (writer_) repairer_.start_repair();
 }
 
 void LogApplier::check_damage() {
@@ -150,13 +151,32 @@ void LogApplier::check_damage() {
   record_damage(*damage);
 }
 
+void LogApplier::replace_range(const KeyRange& range) {
+  if (!follower_ || gap_base_ || !writer_->get_layout().topology ||
+      !writer_->get_layout().available.find_range(range.begin, range.end)) {
+    return;
+  }
+  if (const Result<void> result = writer_->distrust_range(range); !result) return record_error(result.error());
+  copier_.restart_copying(writer_.get());
+}
+
+bool LogApplier::request_erasure() {
+  const DamageRepairer::Phase phase = repairer_.get_phase();
+  const bool is_confined = writer_ && phase != DamageRepairer::Phase::unconfined;
+  if (is_confined && (phase != DamageRepairer::Phase::lacks_source || !repair_sources_->can_replay_shards())) {
+    state_.is_claiming_repair = false;
+    return false;
+  }
+  return repair_sources_->request_erasure(follower_ ? store_.get() : nullptr);
+}
+
 void LogApplier::advance_repair() {
   const bool needs_space = follower_ && state_.statistics.get_value().needs_erased_space;
   if (should_erase_ || (!damage_ && !needs_space && !is_rebuild_stalled())) return repair_sources_.reset();
   repair_timer_->start(kRepairPollInterval);
   if (!repair_sources_) repair_sources_ = std::make_unique<RepairSources>(loop_, directory_, state_.is_claiming_repair);
   repair_sources_->connect_servers();
-  if (damage_ && repair_sources_->request_erasure(follower_ ? store_.get() : nullptr)) {
+  if (damage_ && request_erasure()) {
     should_erase_ = true;
     if (follower_) stop_store();
     close_store();
@@ -200,71 +220,44 @@ void LogApplier::follow_log() {
   copier_.restart_copying(writer_.get());
 }
 
-// Pins are not stored, so any recovered version may have one that has not expired. The time counts from the first
-// delivery of the log: until then the GC watermark stays, and there may be no node to relay a renewal.
-void LogApplier::hold_gc_watermark_once() {
-  if (std::exchange(has_held_gc_watermark_, true)) return;
-  const bool has_rows = writer_->get_position().point.index != 0;
-  state_.pins.hold_gc_watermark(loop_.get_time() + (has_rows
-                                                        ? options_.pin_duration
-                                                        : std::min(kPinCollectionDuration, options_.pin_duration / 2)));
-}
-
 void LogApplier::handle_gap(const proto::LogBase& base) {
-  hold_gc_watermark_once();
   const std::uint64_t applied_index = writer_->get_position().point.index;
   if (base.point().index() <= applied_index) return;
   count_probe("shard_log_gap");
-  LOG_WARNING(
-      "the log no longer holds index {}; continuing after index {} and copying the rows from other replicas "
-      "once they are available",
-      applied_index + 1, base.point().index());
-  if (applied_index == 0 || writer_->get_layout().available.get_ranges().empty()) return skip_gap(base);
+  LOG_WARNING("the log no longer holds index {}; continuing after index {} and copying the rows that differ",
+              applied_index + 1, base.point().index());
   gap_base_ = base;
   copier_.restart_copying(nullptr);
-  if (!gap_sources_) gap_sources_ = std::make_unique<RepairSources>(loop_, directory_, state_.is_claiming_repair);
   gap_timer_->start(Duration::zero());
 }
 
-// The rows are outdated, but may be all that remains of their shard.
-void LogApplier::check_gap_sources() {
-  if (!gap_sources_) return;
+void LogApplier::cross_gap() {
+  if (!gap_base_) return;
   const std::vector<LogRecordPtr> records = load_saved_records(*store_, writer_->get_position().point.index + 1);
   if (!records.empty()) return apply_saved_records(records);
-  gap_sources_->connect_servers();
-  if (!gap_sources_->can_copy_ranges(writer_->get_layout().available)) return gap_timer_->start(kRepairPollInterval);
-  skip_gap(gap_base_);
+  if (const Result<void> result = writer_->skip_to_base(*gap_base_); !result) return record_error(result.error());
+  gap_base_.reset();
+  watches_.publish_restart(writer_->get_position().point);
+  needs_prompt_flush_ = true;
+  follow_log();
 }
 
 void LogApplier::apply_saved_records(std::span<const LogRecordPtr> records) {
   for (const LogRecordPtr& saved_record : records) {
     const LogRecordPtr record = saved_record->filter_mutations(writer_->get_assigned());
     if (const Result<void> result = writer_->apply_records({&record, 1}); !result) return record_error(result.error());
-    timeline_.add_version(writer_->get_position().point.version, writer_->get_position().history_time_ms);
   }
   const CommitPoint& point = writer_->get_position().point;
   LOG_INFO("applied the saved log through index {} to the restored rows", point.index);
   watches_.publish_restart(point);
   if (point.index < directory_.get_highest_base_index()) return gap_timer_->start(Duration::zero());
-  gap_sources_.reset();
+  gap_base_.reset();
   follow_log();
-}
-
-void LogApplier::skip_gap(const proto::LogBase& base) {
-  const bool has_ignored_records = std::exchange(gap_sources_, nullptr) != nullptr;
-  const std::vector<KeyRange> filter = writer_->get_assigned();
-  if (const Result<void> result = writer_->skip_to_base(base); !result) return record_error(result.error());
-  watches_.publish_restart(writer_->get_position().point);
-  needs_prompt_flush_ = true;
-  copier_.restart_copying(nullptr);
-  if (has_ignored_records || writer_->get_assigned() != filter) return follow_log();
-  copier_.restart_copying(writer_.get());
 }
 
 void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
   directory_.merge_point(records.back()->get_header().get_point());
-  if (gap_sources_) return;
-  hold_gc_watermark_once();
+  if (gap_base_) return;
   while (!records.empty() && records.front()->get_header().index <= writer_->get_position().point.index) {
     records = records.subspan(1);
   }
@@ -280,7 +273,6 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
     if (const auto error = has_reported_error_ ? std::nullopt : store_->get_space_error()) record_full_disk(*error);
     watches_.publish_records(batch);
     copier_.keep_records(batch);
-    timeline_.add_version(writer_->get_position().point.version, writer_->get_position().history_time_ms);
     if (batch.back()->find_publication()) {
       // Replaying the record would not add the imported rows to a copy that began before it.
       copier_.restart_copying(nullptr);
@@ -309,31 +301,14 @@ void LogApplier::run_maintenance() {
 
 void LogApplier::advance_gc_watermark(const ShardPosition& durable_position) {
   const Instant now = loop_.get_time();
-  const Version retention_version = timeline_.get_oldest_retained_version();
-  state_.retention_version = retention_version;
   if (now - gc_watermark_time_ < options_.version_retention / kGcWatermarkStepsPerRetention) return;
   gc_watermark_time_ = now;
-  revoke_excess_pins(retention_version, now);
-  const std::vector<Version> pins = state_.pins.prune_pins(state_.gc_watermark, now);
-  store_->set_retained_versions({retention_version, pins});
-  const Version gc_watermark =
-      copier_.limit_gc_watermark(pins.empty() ? retention_version : std::min(retention_version, pins.front()));
+  state_.retention.revoke_pins(state_.statistics.get_value().pins, now);
+  // A reopened store is behind the watermark until it has applied the log again.
+  const Version gc_watermark = std::min(state_.retention.release_versions(now), writer_->get_position().point.version);
+  store_->set_retained_versions(state_.retention.list_retained_versions());
   if (const Result<void> result = writer_->raise_gc_watermark(gc_watermark, durable_position); !result) {
     record_error(result.error());
-  }
-}
-
-void LogApplier::revoke_excess_pins(Version retention_version, Instant now) {
-  const PinUsage usage = state_.statistics.get_value().pins;
-  if (usage.min_version == 0) return;
-  const std::string reason =
-      usage.bytes > usage.max_bytes
-          ? fmt::format("its history took {} bytes, and the free disk space allows {}", usage.bytes, usage.max_bytes)
-          : "its history spanned too many flushes";
-  const Version version = std::min(usage.min_version, retention_version);
-  if (const std::size_t count = state_.pins.revoke_pins(version, reason, now); count > 0) {
-    LOG_WARNING("revoking the pins of {} open snapshot(s) below version {}, for the oldest: {}", count, version,
-                reason);
   }
 }
 

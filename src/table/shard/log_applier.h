@@ -4,20 +4,20 @@
 #include <memory>
 #include <optional>
 
-#include "common/version_timeline.h"
 #include "runtime/host.h"
 #include "table/client/log_follower.h"
-#include "table/shard/range_copier.h"
-#include "table/shard/record_saver.h"
-#include "table/shard/repair_sources.h"
+#include "table/shard/repair/damage_repairer.h"
+#include "table/shard/repair/record_saver.h"
+#include "table/shard/repair/repair_sources.h"
+#include "table/shard/repair/scrubber.h"
 
 namespace tillerkv {
 
 class WatchNotifier;
 
-// Owns the store: opens it, feeds it the committed log and copied chunks, decides when to flush it and how far to
-// raise its GC watermark, reopens it after an error, and erases it after damage if other servers hold its rows.
-// If they turn out not to, it returns to the erased rows.
+// Owns the store: opens it, feeds it the committed log and copied rows, decides when to flush it and how far to raise
+// its GC watermark, and reopens it after an error. After damage that is not confined to key ranges, it erases the store
+// if other servers hold its rows. If they turn out not to, it returns to the erased rows.
 // Its methods run on `loop`, which blocks while the store does.
 class LogApplier {
  public:
@@ -28,6 +28,7 @@ class LogApplier {
 
   void add_commit_hint(const CommitPoint& point);
   void handle_store_error(std::uint64_t store_generation, const Error& error);
+  Scrubber& get_scrubber() { return scrubber_; }
 
  private:
   void handle_directory_change();
@@ -37,19 +38,18 @@ class LogApplier {
   void stop_store();
   void record_damage(const Error& error);
   void check_damage();
+  void replace_range(const KeyRange& range);
+  bool request_erasure();
   void advance_repair();
   void record_full_disk(const Error& error);
   void clear_error();
   void follow_log();
-  void hold_gc_watermark_once();
   void handle_gap(const proto::LogBase& base);
-  void check_gap_sources();
+  void cross_gap();
   void apply_saved_records(std::span<const LogRecordPtr> records);
-  void skip_gap(const proto::LogBase& base);
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
   void advance_gc_watermark(const ShardPosition& durable_position);
-  void revoke_excess_pins(Version retention_version, Instant now);
   void flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index);
   void track_erased_rows();
   void track_rebuild_progress();
@@ -70,9 +70,11 @@ class LogApplier {
   std::unique_ptr<ShardWriter> writer_;    // Non-null while the store serves reads.
   std::unique_ptr<LogFollower> follower_;  // Non-null while the store accepts writes.
   CommitPoint commit_hint_;                // Each is reported once, so a new follower gets the newest.
+  PeerClient peers_{loop_, directory_};
   RangeCopier copier_;
-  VersionTimeline timeline_;
-  bool has_held_gc_watermark_ = false;
+  StoreWorker scrub_worker_;
+  DamageRepairer repairer_;
+  Scrubber scrubber_;
   Instant gc_watermark_time_;
 
   // An error stays in the status until the reopened store has flushed: opening it does not show that the disk works.
@@ -80,9 +82,7 @@ class LogApplier {
   std::optional<Error> damage_;
   // Non-null while the store waits to be erased, needs the space of its erased rows, or is_rebuild_stalled.
   std::unique_ptr<RepairSources> repair_sources_;
-  // Non-null while the rows before gap_base_ wait for replicas that can replace them. No record is applied meanwhile.
-  std::unique_ptr<RepairSources> gap_sources_;
-  proto::LogBase gap_base_;
+  std::optional<proto::LogBase> gap_base_;     // While it is set, only saved records are applied.
   std::unique_ptr<RecordSaver> record_saver_;  // Null unless the server may return to erased rows.
   bool should_erase_ = false;
   Duration reopen_delay_{};

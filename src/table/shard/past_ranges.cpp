@@ -1,5 +1,7 @@
 #include "table/shard/past_ranges.h"
 
+#include <ranges>
+
 #include "common/bytes.h"
 
 namespace tillerkv {
@@ -49,10 +51,24 @@ std::string PastRanges::encode_ranges() const {
 }
 
 void PastRanges::add_range(const KeyRange& range, Version first_version, Version end_version) {
-  AvailableRanges& ranges = ranges_[{first_version, end_version}];
-  while (const std::optional<KeyRange> missing = ranges.find_missing(range.begin, range.end)) {
-    ranges.add_range(*missing, {}, /*merge_begin=*/"");
+  ranges_[{first_version, end_version}].fill_range(range);
+}
+
+void PastRanges::remove_range(const KeyRange& range) {
+  for (auto& [versions, ranges] : ranges_) ranges.remove_range(range);
+}
+
+Version PastRanges::complete_range(const KeyRange& range, Version version) {
+  for (auto& [versions, ranges] : std::views::reverse(ranges_)) {
+    if (versions.first == versions.second) {
+      ranges.remove_range(range);
+    } else if (versions.second >= version && ranges.find_range(range.begin, range.end)) {
+      version = std::min(version, versions.first);
+    }
   }
+  std::erase_if(ranges_,
+                [](const auto& entry) { return !entry.second.overlaps_range({"", std::string(kKeySpaceEnd)}); });
+  return version;
 }
 
 bool PastRanges::remove_versions_below(Version gc_watermark) {

@@ -6,8 +6,8 @@
 
 namespace tillerkv {
 
-// The ranges whose rows a store holds at versions before it last copied them: it held them until it dropped them, or
-// it copied them at the version of an open snapshot. See journal/pins.md.
+// The ranges whose rows a store holds at earlier versions: it held them until it dropped them or skipped a part of the
+// log. An empty interval of versions marks a range that was written and is not readable, as by an unfinished copy.
 class PastRanges {
  public:
   PastRanges() = default;
@@ -19,6 +19,10 @@ class PastRanges {
   // Notes that the rows of `range` are exact from `first_version` until before `end_version`, an interval that may be
   // empty, and were written at no later version.
   void add_range(const KeyRange& range, Version first_version, Version end_version);
+  void remove_range(const KeyRange& range);
+  // Removes `range`, which is complete from `version` on, from the empty intervals. Returns the lowest version from
+  // which it is complete together with these ranges.
+  Version complete_range(const KeyRange& range, Version version);
   // Returns whether anything was removed.
   bool remove_versions_below(Version gc_watermark);
 

@@ -9,13 +9,11 @@ constexpr std::size_t kMaxRequestBytes = std::size_t{32} << 20;
 // While both classes wait, one read in this many starts a transaction.
 constexpr std::uint64_t kTransactionStartInterval = 5;
 constexpr std::size_t kBulkClassIndex = 2;
-constexpr std::size_t kCopyClassIndex = 3;
 constexpr int kMinBulkRangeCount = 4;
 // A scan of an actor's rows takes about as long as this many other reads.
 constexpr int kReadsPerRange = 2;
 
 std::size_t get_class_index(const proto::ReadRequest& request) {
-  if (request.has_copy_options()) return kCopyClassIndex;
   return request.ranges_size() >= kMinBulkRangeCount ? kBulkClassIndex : request.starts_transaction();
 }
 
@@ -33,13 +31,10 @@ void ReadQueue::push_read(Read read) {
 }
 
 ReadQueue::Read ReadQueue::pop_read(Instant now) {
-  // Copies earn their share only while they wait.
-  if (!has_waiting_copy_read_) copy_priority_time_ = std::max(copy_priority_time_, now);
   PriorityClass& source = select_class(now);
   Read read = std::move(source.reads.front());
   source.reads.pop_front();
   source.request_bytes -= read.request_bytes;
-  has_waiting_copy_read_ = !classes_[kCopyClassIndex].reads.empty();
   return read;
 }
 
@@ -48,9 +43,7 @@ ReadQueue::PriorityClass& ReadQueue::select_class(Instant now) {
     if (!candidate.reads.empty() && candidate.reads.front().deadline <= now) return candidate;
   }
   PriorityClass& bulk = classes_[kBulkClassIndex];
-  PriorityClass& copies = classes_[kCopyClassIndex];
   const bool has_small_reads = !classes_[0].reads.empty() || !classes_[1].reads.empty();
-  if (!copies.reads.empty() && (now >= copy_priority_time_ || (!has_small_reads && bulk.reads.empty()))) return copies;
   if (!bulk.reads.empty() && (reads_before_bulk_count_ == 0 || !has_small_reads)) {
     reads_before_bulk_count_ = kReadsPerRange * bulk.reads.front().request.ranges_size();
     return bulk;

@@ -11,8 +11,6 @@ namespace tillerkv {
 // The reads that wait for one reader loop. Those that start a transaction get a small share of the loop, so that
 // snapshots, open transactions and the leader are not behind a backlog of new work. See journal/cold-start.md.
 // Reads of many ranges, such as the loads of caches, get about half of the loop while others wait.
-// The reads of copies go first, for up to half of the time. A copy has few in flight, and each chunk needs the previous
-// reply.
 class ReadQueue {
  public:
   struct Read {
@@ -30,8 +28,6 @@ class ReadQueue {
   void push_read(Read read);
   // Returns an expired read before any other. Requires: !is_empty().
   Read pop_read(Instant now);
-  // Must follow the execution of each popped read that has copy_options.
-  void record_copy_read(Duration duration) { copy_priority_time_ += 2 * duration; }
 
  private:
   struct PriorityClass {
@@ -41,10 +37,8 @@ class ReadQueue {
 
   PriorityClass& select_class(Instant now);
 
-  // By starts_transaction, then the bulk reads, then those of copies.
-  std::array<PriorityClass, 4> classes_;
-  Instant copy_priority_time_;          // Until then, the other classes precede the reads of copies.
-  bool has_waiting_copy_read_ = false;  // After the last pop_read.
+  // By starts_transaction, then the bulk reads.
+  std::array<PriorityClass, 3> classes_;
   std::uint64_t selection_count_ = 0;
   int reads_before_bulk_count_ = 0;  // How many other reads precede the next bulk read.
 };

@@ -12,9 +12,8 @@ constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::string_view kTopologyKey = "\xff\xff/topology";
 constexpr std::string_view kAvailableKey = "\xff\xff/available";
 constexpr std::string_view kPastKey = "\xff\xff/past";
-constexpr std::string_view kRevocationKey = "\xff\xff/revocation";
-static_assert(kRevocationKey > kKeySpaceEnd && kTopologyKey > kKeySpaceEnd && kAvailableKey > kKeySpaceEnd &&
-              kPastKey > kKeySpaceEnd);
+constexpr std::string_view kDistrustedKey = "\xff\xff/distrusted";
+static_assert(kTopologyKey > kKeySpaceEnd && kAvailableKey > kKeySpaceEnd && kPastKey > kKeySpaceEnd);
 
 Result<std::optional<std::string>> find_row(RowStore& store, std::string_view key, Version version) {
   proto::ReadRequest request;
@@ -42,6 +41,7 @@ std::string encode_position(const ShardPosition& position) {
                                     position.history_time_ms, position.copy_sequence}) {
     append_varint(metadata, field);
   }
+  if (position.gc_watermark) append_varint(metadata, *position.gc_watermark);
   return metadata;
 }
 
@@ -52,8 +52,9 @@ Result<ShardPosition> decode_position(std::string_view metadata) {
     return make_error(ErrorCode::invalid_argument, "shard metadata has format version {}, expected {}", format_version,
                       kFormatVersion);
   }
-  const ShardPosition position{
+  ShardPosition position{
       {reader.read_varint(), reader.read_varint(), reader.read_varint()}, reader.read_varint(), reader.read_varint()};
+  if (!reader.is_at_end()) position.gc_watermark = reader.read_varint();
   if (!reader.is_valid()) return make_error(ErrorCode::corruption, "shard metadata is truncated");
   return position;
 }
@@ -62,31 +63,10 @@ void append_topology_row(std::string& mutations, const proto::Topology& topology
   append_mutation(mutations, {MutationType::set, kTopologyKey, topology.SerializeAsString()});
 }
 
-void append_available_row(std::string& mutations, const AvailableRanges& available) {
-  append_mutation(mutations, {MutationType::set, kAvailableKey, available.encode_ranges()});
-}
-
-void append_past_row(std::string& mutations, const PastRanges& past) {
-  append_mutation(mutations, {MutationType::set, kPastKey, past.encode_ranges()});
-}
-
-void append_revocation_row(std::string& mutations, const PinRevocation& revocation) {
-  std::string value;
-  append_varint(value, revocation.version);
-  append_string(value, revocation.reason);
-  append_mutation(mutations, {MutationType::set, kRevocationKey, value});
-}
-
-Result<PinRevocation> read_revocation(RowStore& store, const ShardPosition& position) {
-  if (position.point.index == 0) return PinRevocation{};
-  const Result<std::optional<std::string>> row = find_row(store, kRevocationKey, position.point.version);
-  RETURN_IF_ERROR(row);
-  const std::optional<std::string>& value = *row;
-  if (!value) return PinRevocation{};
-  ByteReader reader(*value);
-  PinRevocation revocation{reader.read_varint(), std::string(reader.read_string())};
-  if (!reader.is_valid()) return make_error(ErrorCode::corruption, "the stored revocation of pins is malformed");
-  return revocation;
+void append_range_rows(std::string& mutations, const ShardLayout& layout) {
+  append_mutation(mutations, {MutationType::set, kAvailableKey, layout.available.encode_ranges()});
+  append_mutation(mutations, {MutationType::set, kPastKey, layout.past.encode_ranges()});
+  append_mutation(mutations, {MutationType::set, kDistrustedKey, layout.distrusted.encode_ranges()});
 }
 
 Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) {
@@ -105,10 +85,13 @@ Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) 
   std::optional<PastRanges> past =
       past_bytes ? PastRanges::decode_ranges(*past_bytes) : PastRanges(position.point.version);
   std::optional<AvailableRanges> available = AvailableRanges::decode_ranges(*available_bytes);
-  if (!available || !past || !is_topology_parsed || !validate_topology(*topology)) {
+  const Result<std::optional<std::string>> distrusted_row = find_row(store, kDistrustedKey, position.point.version);
+  RETURN_IF_ERROR(distrusted_row);
+  std::optional<AvailableRanges> distrusted = AvailableRanges::decode_ranges(distrusted_row->value_or(""));
+  if (!available || !distrusted || !past || !is_topology_parsed || !validate_topology(*topology)) {
     return make_error(ErrorCode::corruption, "the stored topology or a list of ranges is malformed");
   }
-  return ShardLayout{std::move(topology), std::move(*available), std::move(*past)};
+  return ShardLayout{std::move(topology), std::move(*available), std::move(*past), std::move(*distrusted)};
 }
 
 }  // namespace tillerkv

@@ -8,20 +8,22 @@
 #include "protocol/conversions.h"
 #include "table/rows/row_store.h"
 #include "table/shard/past_ranges.h"
-#include "table/shard/pin_set.h"
 
 namespace tillerkv {
 
 struct ShardPosition {
   CommitPoint point;  // Of the last applied record.
   std::uint64_t history_time_ms = 0;
-  std::uint64_t copy_sequence = 0;  // The number of chunks that were copied into this store.
+  std::uint64_t copy_sequence = 0;      // The number of chunks that were copied into this store.
+  std::optional<Version> gc_watermark;  // The highest in the log. Releases before 0.3.0 stored none.
 };
 
 struct ShardLayout {
   TopologyPtr topology;  // At the position; null at index 0.
   AvailableRanges available = AvailableRanges::create_whole();
   PastRanges past;
+  // Missing ranges whose tiers of the store may disagree, so that a copy must rewrite even their equal rows.
+  AvailableRanges distrusted;
 };
 
 std::string encode_position(const ShardPosition& position);
@@ -29,10 +31,7 @@ std::string encode_position(const ShardPosition& position);
 Result<ShardPosition> decode_position(std::string_view metadata);
 
 void append_topology_row(std::string& mutations, const proto::Topology& topology);
-void append_available_row(std::string& mutations, const AvailableRanges& available);
-void append_past_row(std::string& mutations, const PastRanges& past);
-void append_revocation_row(std::string& mutations, const PinRevocation& revocation);
+void append_range_rows(std::string& mutations, const ShardLayout& layout);
 Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position);
-Result<PinRevocation> read_revocation(RowStore& store, const ShardPosition& position);
 
 }  // namespace tillerkv

@@ -18,8 +18,12 @@ struct ShardOptions {
   // Limits on the copying of missing ranges from other replicas.
   std::uint64_t copy_bytes_per_second = std::uint64_t{100} << 20;
   // Small rows cost CPU time long before they reach the limit in bytes.
-  int copy_rows_per_second = 250'000;
+  int copy_rows_per_second = 2'000'000;
   int parallel_copy_count = 4;
+  // Rows whose first page is smaller go through the write buffer instead of a file of their own.
+  std::size_t min_copy_file_bytes = std::size_t{512} << 10;
+  // A background scrub is spread over this time, and then repeated. 0 disables it.
+  Duration scrub_interval = 24h;
 };
 
 }  // namespace tillerkv

@@ -4,7 +4,6 @@
 #include "protocol/log_record.h"
 #include "protocol/restore_state.h"
 #include "protocol/validation.h"
-#include "table/shard/chunk_history.h"
 
 namespace tillerkv {
 namespace {
@@ -30,17 +29,11 @@ Duration get_max_queue_wait(const proto::ReadRequest& request) {
   return std::clamp<Duration>(std::chrono::milliseconds(request.timeout_ms()) * 3 / 4, kMinQueueWait, kMaxQueueWait);
 }
 
-bool is_version_expired(const ShardState& state, Version version) {
-  return version < state.retention_version && !state.pins.contains_pin(version);
-}
-
 }  // namespace
 
-ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
-                         const ShardOptions& options, Handlers handlers)
+ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, Handlers handlers)
     : loop_(loop),
       state_(state),
-      pin_duration_(options.pin_duration),
       handlers_(std::move(handlers)),
       server_(host, loop, Service::shard, identity, kIdleTimeout, Role::admin,
               {.handle_message = [this](ChannelId id, Channel& channel,
@@ -62,13 +55,7 @@ Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::
   } else if (flush_index != 0) {
     state_.requested_flush_index = flush_index;
   } else if (message.has_pin_request()) {
-    state_.pins.add_pins(message.pin_request().versions(), state_.gc_watermark, loop_.get_time(), pin_duration_,
-                         channel.get_peer().address(), message.pin_request().holder_ids());
-    state_.pins.restore_silent_pins(message.pin_request(), state_.gc_watermark, loop_.get_time(), pin_duration_,
-                                    channel.get_peer().address());
-    for (const auto& release : message.pin_request().releases()) {
-      state_.pins.release_pin(release.version(), release.holder_id());
-    }
+    state_.retention.add_pins(message.pin_request().versions(), channel.get_peer().address(), loop_.get_time());
   } else {
     return reject_message(message);
   }
@@ -110,9 +97,7 @@ void ShardReader::serve_queued_reads() {
     if (read.deadline <= now) {
       refuse_expired_read(*channel, read.request);
     } else {
-      const bool is_copy = read.request.has_copy_options();
       serve_read(read.channel_id, *channel, read.request, read.deadline, now);
-      if (is_copy) queue_.record_copy_read(loop_.get_time() - now);
     }
   }
   if (!queue_.is_empty()) queue_timer_->start(Duration::zero());
@@ -179,22 +164,17 @@ bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) 
     proto::ReadReply& reply = *reply_message_.mutable_read_reply();
     reply.mutable_values()->clear();
     reply.clear_ranges();
-    reply.clear_open_snapshot_versions();
-    reply.clear_is_unchanged();
     const Result<void> result = read_version(request, applied_point, reply);
     if (state_.revocation_count > view_->revocation_count) {
       count_probe("shard_read_revoked");
       continue;
     }
     if (result) {
-      if (request.has_copy_options()) complete_copy_reply(request.copy_options(), reply);
       // A topology is published before its point, so only a view that is loaded after applied_point is as new.
       refresh_view();
       const TopologyPtr& topology = view_->layout.topology;
       reply.set_is_partial_restore(topology &&
                                    decode_restore_state(topology->restore()).is_partial_at(reply.version()));
-      const bool is_probe = request.keys().empty() && request.ranges().empty();
-      reply.set_is_expired(is_probe && is_version_expired(state_, reply.version()));
       reply.set_id(request.id());
       encode_point(applied_point, *reply.mutable_known_point());
       channel.send_message(reply_message_);
@@ -208,15 +188,23 @@ bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) 
 
 Result<void> ShardReader::read_version(const proto::ReadRequest& request, const CommitPoint& applied_point,
                                        proto::ReadReply& reply) {
+  if (request.version() != 0 && request.version() < state_.retention.get_gc_watermark()) {
+    return std::unexpected(state_.retention.create_expiry_error(request.version()));
+  }
   if (!view_->store) return make_error(ErrorCode::unavailable, "the row store is not open");
   const std::optional<Availability> availability = view_->layout.available.find_request(request);
-  if (!availability) return make_error(ErrorCode::wrong_shard, "the replica does not hold all requested keys");
+  const auto holds_past_version = [&](Version version) {
+    return version != 0 && view_->layout.past.contains_request(view_->layout.available, request, version);
+  };
+  if (!availability && !holds_past_version(request.version())) {
+    return make_error(ErrorCode::wrong_shard, "the replica does not hold all requested keys");
+  }
   if (applied_point.version < get_required_version(request) && is_safeguard_enabled("wait_for_read_version")) {
     return std::unexpected(Error{.code = ErrorCode::future_version});
   }
   reply.set_version(request.version() != 0 ? request.version() : applied_point.version);
-  if (reply.version() < availability->readable_from && is_safeguard_enabled("check_readable_from") &&
-      !view_->layout.past.contains_request(view_->layout.available, request, reply.version())) {
+  if (availability && reply.version() < availability->readable_from && is_safeguard_enabled("check_readable_from") &&
+      !holds_past_version(reply.version())) {
     count_probe("shard_read_before_copy");
     return make_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the replica copied the keys",
                       reply.version(), availability->readable_from);
@@ -226,46 +214,25 @@ Result<void> ShardReader::read_version(const proto::ReadRequest& request, const 
   if (result.error().code != ErrorCode::transaction_too_old) {
     handlers_.handle_store_error(view_->store_generation, result.error());
   } else if (request.version() != 0) {
-    const std::optional<std::string> reason = state_.pins.find_revocation_reason(request.version());
-    if (!reason) return result;
-    return make_error(ErrorCode::transaction_too_old,
-                      "{}; the table server revoked the oldest snapshot pin, because {}", result.error().message,
-                      *reason);
+    return make_error(ErrorCode::transaction_too_old, "the replica has discarded version {}", request.version());
   }
   return make_error(ErrorCode::unavailable, "the row store cannot read: {}", result.error().message);
 }
 
-void ShardReader::complete_copy_reply(const proto::CopyOptions& options, proto::ReadReply& reply) {
-  if (!options.has_rows_digest()) {
-    for (const Version version :
-         state_.pins.list_copied_versions(state_.gc_watermark, kMaxCopiedSnapshotCount, loop_.get_time())) {
-      reply.add_open_snapshot_versions(version);
-    }
-  } else if (reply.ranges_size() == 1 && !reply.ranges(0).has_resume_key() &&
-             compute_rows_digest(reply.ranges(0), options) == options.rows_digest()) {
-    reply.set_is_unchanged(true);
-    reply.mutable_ranges(0)->Clear();
-  } else if (reply.ranges_size() == 1 && options.has_max_changed_bytes() &&
-             reply.ranges(0).rows().size() > options.max_changed_bytes()) {
-    reply.clear_ranges();
-  }
-}
-
-void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request, const Error& error) {
+void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request, Error error) {
   proto::Message message;
   proto::ReadReply& reply = *message.mutable_read_reply();
   reply.set_id(request.id());
-  encode_error(error, *reply.mutable_error());
-  if (const Version version = request.version(); error.code == ErrorCode::transaction_too_old) {
-    reply.set_is_before_copy(version >= state_.gc_watermark);
-    reply.set_is_expired(is_version_expired(state_, version));
-    reply.set_is_revoked(version != 0 && state_.pins.find_revocation_reason(version).has_value());
-    if (version != 0 && reply.is_before_copy()) {
-      for (const std::string_view key : view_->layout.past.find_split_keys(view_->layout.available, request, version)) {
-        reply.add_split_keys(std::string(key));
-      }
+  // Above the GC watermark, another replica may hold the version.
+  if (const Version version = request.version(); error.code == ErrorCode::transaction_too_old &&
+                                                 (version == 0 || version >= state_.retention.get_gc_watermark())) {
+    error.code = ErrorCode::unavailable;
+    reply.set_lacks_version(true);
+    for (const std::string_view key : view_->layout.past.find_split_keys(view_->layout.available, request, version)) {
+      reply.add_split_keys(std::string(key));
     }
   }
+  encode_error(error, *reply.mutable_error());
   CommitPoint point = state_.applied_point.load_point();
   point.advance_to(state_.announced_point.load_point());
   encode_point(point, *reply.mutable_known_point());

@@ -6,7 +6,6 @@
 
 #include "protocol/channel_server.h"
 #include "table/shard/blocked_reads.h"
-#include "table/shard/shard_options.h"
 #include "table/shard/status_publisher.h"
 
 namespace tillerkv {
@@ -23,8 +22,7 @@ class ShardReader {
     StoreErrorHandler handle_store_error;
   };
 
-  ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, const ShardOptions& options,
-              Handlers handlers);
+  ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, Handlers handlers);
 
   // Called on the apply loop after it publishes a point or a view. Posts a task only if this reader needs one.
   void notify_change();
@@ -51,8 +49,7 @@ class ShardReader {
   bool try_read(Channel& channel, const proto::ReadRequest& request);
   Result<void> read_version(const proto::ReadRequest& request, const CommitPoint& applied_point,
                             proto::ReadReply& reply);
-  void complete_copy_reply(const proto::CopyOptions& options, proto::ReadReply& reply);
-  void send_error(Channel& channel, const proto::ReadRequest& request, const Error& error);
+  void send_error(Channel& channel, const proto::ReadRequest& request, Error error);
   void refresh_view();
   void sample_load(const proto::ReadRequest& request);
   bool is_committed(const proto::ReadRequest& request) const;
@@ -65,7 +62,6 @@ class ShardReader {
 
   EventLoop& loop_;
   ShardState& state_;
-  Duration pin_duration_;
   Handlers handlers_;
   ChannelServer server_;
   StatusPublisher status_publisher_;

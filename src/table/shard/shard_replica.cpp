@@ -3,6 +3,7 @@
 #include "common/logging.h"
 #include "table/import/staging_server.h"
 #include "table/shard/log_applier.h"
+#include "table/shard/repair/copy_source.h"
 #include "table/shard/shard_reader.h"
 #include "table/shard/store_monitor.h"
 #include "table/shard/watch_notifier.h"
@@ -14,7 +15,8 @@ class ShardReplica::Implementation {
  public:
   Implementation(Host& host, Identity identity, std::vector<std::string> table_addresses, const ShardOptions& options,
                  RowStoreFactory open_store, std::function<void(TopologyPtr, const CommitPoint&)> handle_notice)
-      : identity_(std::move(identity)),
+      : state_(options),
+        identity_(std::move(identity)),
         table_addresses_(std::move(table_addresses)),
         apply_loop_(host.create_loop("shard-apply")),
         watches_(host, host.create_loop("shard-watch"), state_, identity_),
@@ -26,13 +28,19 @@ class ShardReplica::Implementation {
             },
             watches_, std::move(handle_notice)),
         monitor_(host.create_loop("shard-monitor"), state_, identity_.name),
-        staging_(host, state_, identity_) {
+        staging_(host, state_, identity_),
+        source_(host, host.create_loop("shard-source"), state_, identity_,
+                {.handle_store_error = std::bind_front(&Implementation::post_error, this),
+                 .start_scrub = std::bind_front(&Implementation::post_scrub, this),
+                 .cancel_scrub = [this](ChannelId id) {
+                   apply_loop_.post([this, id] { applier_.get_scrubber().cancel_pass(id); });
+                 }}) {
     const ShardReader::Handlers handlers{
         .handle_commit_hint = [this](const CommitPoint& point) { post_commit_hint(point); },
         .handle_store_error = [this](std::uint64_t generation, const Error& error) { post_error(generation, error); }};
     for (int index = 0; index < options.read_thread_count; ++index) {
       EventLoop& loop = host.create_loop(fmt::format("shard-read-{}", index));
-      readers_.push_back(std::make_unique<ShardReader>(host, loop, state_, identity_, options, handlers));
+      readers_.push_back(std::make_unique<ShardReader>(host, loop, state_, identity_, handlers));
     }
   }
 
@@ -45,6 +53,12 @@ class ShardReplica::Implementation {
     apply_loop_.post([this] {
       is_hint_posted_ = false;
       applier_.add_commit_hint(hint_.get_value());
+    });
+  }
+
+  void post_scrub(ChannelId id, const KeyRange& range) {
+    apply_loop_.post([this, id, range] {
+      applier_.get_scrubber().start_pass(id, range, std::bind_front(&CopySource::send_scrub_report, &source_, id));
     });
   }
 
@@ -63,6 +77,7 @@ class ShardReplica::Implementation {
   LogApplier applier_;
   StoreMonitor monitor_;
   StagingServer staging_;
+  CopySource source_;
   std::vector<std::unique_ptr<ShardReader>> readers_;
   Guarded<CommitPoint> hint_;
   std::atomic<bool> is_hint_posted_ = false;

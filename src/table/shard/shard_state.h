@@ -10,8 +10,8 @@
 #include "common/guarded.h"
 #include "shard.pb.h"
 #include "table/shard/load_sampler.h"
-#include "table/shard/pin_set.h"
 #include "table/shard/shard_format.h"
+#include "table/shard/version_retention.h"
 
 namespace tillerkv {
 
@@ -57,7 +57,7 @@ using ShardMeasurements = std::map<std::string, proto::ShardReport>;
 struct ShardState {
   static constexpr std::size_t kCacheLineBytes = 64;
 
-  ShardState() {
+  explicit ShardState(const ShardOptions& options = {}) : retention(options) {
     view.set_value(std::make_shared<ShardView>());
     shard_measurements.set_value(std::make_shared<ShardMeasurements>());
   }
@@ -69,9 +69,6 @@ struct ShardState {
   // Raised before the rows of an available range are cleared or stop following applied_point. A read is valid only if
   // this still equals its view's count after the read.
   std::atomic<std::uint64_t> revocation_count = 0;
-  std::atomic<Version> gc_watermark = 0;
-  // What the GC watermark would be without pins.
-  std::atomic<Version> retention_version = 0;
   Guarded<ShardViewPtr> view;
 
   // The newest commit point that a log replica has announced.
@@ -90,7 +87,9 @@ struct ShardState {
   Guarded<std::optional<Error>> store_error;
   Guarded<RowStoreStatistics> statistics;
   Guarded<std::shared_ptr<const ShardMeasurements>> shard_measurements;
-  PinSet pins;
+  Guarded<std::vector<KeyRange>> damaged_ranges;  // Of the repair in progress.
+  Guarded<proto::ScrubCounts> scrub_counts;       // Only the apply loop sets it.
+  VersionRetention retention;
   LoadSampler load_sampler;
 };
 

@@ -26,14 +26,11 @@ Result<std::unique_ptr<ShardWriter>> ShardWriter::open(EventLoop& loop, ShardSta
                       "the rows belong to cluster instance {:016x}, not to instance {:016x}; move them away",
                       get_instance_id(*layout->topology), identity.context->get_instance_id());
   }
-  Result<PinRevocation> revocation = read_revocation(*store, *position);
-  RETURN_IF_ERROR(revocation);
-  state.pins.restore_revocation(std::move(*revocation));
   std::unique_ptr<ShardWriter> writer(new ShardWriter(loop, state, identity.name, std::move(notify_readers)));
   writer->position_ = *position;
   writer->assigned_ =
       layout->topology ? get_assigned_ranges(*layout->topology, writer->server_name_) : layout->available.get_ranges();
-  state.gc_watermark = store->get_gc_watermark();
+  state.retention.raise_gc_watermark(position->gc_watermark.value_or(store->get_gc_watermark()));
   state.applied_point.store_point(position->point);
   writer->view_ = {std::move(store), std::move(*layout), store_generation, state.revocation_count};
   writer->publish_view();
@@ -72,8 +69,11 @@ void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clippe
 }
 
 Result<void> ShardWriter::write_entries(const Ingestion* ingestion) {
-  const std::string revocation_mutations = std::exchange(revocation_mutations_, {});
-  if (!revocation_mutations.empty()) entries_.push_back({position_.point.version, revocation_mutations});
+  std::string range_mutations;
+  if (std::exchange(has_unwritten_ranges_, false)) {
+    append_range_rows(range_mutations, view_.layout);
+    entries_.push_back({position_.point.version, range_mutations});
+  }
   for (const VersionedMutations& entry : entries_) written_bytes_ += entry.mutations.size();
   state_.write_start_time = loop_.get_time();
   Result<void> result = ingestion ? view_.store->ingest_files(*ingestion, entries_, encode_position(position_))
@@ -87,26 +87,57 @@ Result<void> ShardWriter::write_entries(const Ingestion* ingestion) {
   return result;
 }
 
-Result<void> ShardWriter::change_layout(TopologyPtr topology, std::span<const KeyRange> kept, Version drop_version) {
-  std::string clear_mutations;
-  const AvailableRanges old_available = view_.layout.available;
-  for (const KeyRange& range : view_.layout.available.retain_ranges(kept)) {
-    count_probe("shard_range_dropped");
+void ShardWriter::revoke_range(const KeyRange& range, Version version) {
+  for (const auto& [begin, end, availability] : view_.layout.available.list_parts(range)) {
     ++view_.revocation_count;
-    // An empty store needs no range tombstone, which would slow its reads.
-    if (!view_.layout.topology) continue;
-    append_mutation(clear_mutations, {MutationType::clear_range, range.begin, range.end});
-    const std::optional<Availability> availability = old_available.find_range(range.begin, range.end);
-    view_.layout.past.add_range(range, availability ? availability->readable_from : drop_version, drop_version);
+    if (view_.layout.topology) view_.layout.past.add_range({begin, end}, availability.readable_from, version);
+  }
+  view_.layout.available.remove_range(range);
+  has_unwritten_ranges_ = true;
+}
+
+void ShardWriter::discard_range(const KeyRange& range, Version version) {
+  revoke_range(range, version);
+  view_.layout.past.add_range(range, version, version);
+  publish_view();
+}
+
+Result<void> ShardWriter::distrust_range(const KeyRange& range) {
+  revoke_range(range, position_.point.version);
+  view_.layout.past.remove_range(range);
+  view_.layout.distrusted.fill_range(range);
+  ++view_.revocation_count;
+  discard_range(range, position_.point.version);
+  // The metadata must change, or no flush would be due.
+  ++position_.copy_sequence;
+  return write_entries();
+}
+
+Result<void> ShardWriter::change_layout(TopologyPtr topology) {
+  AvailableRanges previous;
+  for (const KeyRange& range : assigned_) previous.add_range(range, {}, /*merge_begin=*/"");
+  assigned_ = get_assigned_ranges(*topology, server_name_);
+  std::map<Version, std::string> clear_mutations;
+  for (KeyRange range : previous.retain_ranges(assigned_)) {
+    count_probe("shard_range_dropped");
+    revoke_range(range, position_.point.version);
+    // An empty store needs no range tombstone, which would slow its reads. The lowest possible version lets a later
+    // copy hold the most history.
+    while (view_.layout.topology && range.begin < range.end) {
+      const KeyRange part = view_.layout.past.find_uniform_prefix(range);
+      const Version version = get_min_copy_version(part);
+      append_mutation(clear_mutations[version], {MutationType::clear_range, part.begin, part.end});
+      view_.layout.past.add_range(part, version, version);
+      range.begin = part.end;
+    }
   }
   view_.layout.topology = std::move(topology);
-  std::string layout_mutations;
-  append_topology_row(layout_mutations, *view_.layout.topology);
-  append_available_row(layout_mutations, view_.layout.available);
-  append_past_row(layout_mutations, view_.layout.past);
+  std::string topology_mutations;
+  append_topology_row(topology_mutations, *view_.layout.topology);
+  has_unwritten_ranges_ = true;
   publish_view();
-  if (!clear_mutations.empty()) entries_.push_back({drop_version, clear_mutations});
-  entries_.push_back({position_.point.version, layout_mutations});
+  for (const auto& [version, mutations] : clear_mutations) entries_.push_back({version, mutations});
+  entries_.push_back({position_.point.version, topology_mutations});
   return write_entries();
 }
 
@@ -115,8 +146,10 @@ Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
   const LogRecord& last = *records.back();
   Result<TopologyPtr> topology = last.apply_topology(view_.layout.topology);
   RETURN_IF_ERROR(topology);
+  position_.gc_watermark = std::max(state_.retention.get_gc_watermark(), last.get_header().gc_state.watermark);
   if (last.find_publication()) {
     CHECK_EQ(records.size(), 1U);
+    state_.retention.add_records(records);
     return apply_publication(last, std::move(*topology));
   }
   const bool should_filter = has_missing_ranges() && is_safeguard_enabled("skip_unavailable_mutations");
@@ -124,72 +157,64 @@ Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
   for (const LogRecordPtr& record : records) add_entries(*record, clipper, should_filter);
   position_.point = last.get_header().get_point();
   position_.history_time_ms = last.get_header().history_time_ms;
-  if (!last.changes_topology()) return write_entries();
-  assigned_ = get_assigned_ranges(**topology, server_name_);
-  return change_layout(std::move(*topology), assigned_, position_.point.version);
+  RETURN_IF_ERROR(last.changes_topology() ? change_layout(std::move(*topology)) : write_entries());
+  state_.retention.add_records(records);
+  return {};
 }
 
 Result<void> ShardWriter::skip_to_base(const proto::LogBase& base) {
   CHECK_LT(position_.point.index, base.point().index());
-  // Clearing the rows before the gap lets the copy hold the snapshots that were opened in it.
-  const Version drop_version = std::max<Version>(position_.point.version, state_.gc_watermark);
+  // If the version has not changed, a copy may write at that version.
+  const Version end_version = std::min(position_.point.version + 1, base.point().version());
+  if (is_safeguard_enabled("copy_after_gap")) revoke_range({"", std::string(kKeySpaceEnd)}, end_version);
   position_.point = decode_point(base.point());
   position_.history_time_ms = base.history_time_ms();
-  assigned_ = get_assigned_ranges(base.topology(), server_name_);
-  const std::vector<KeyRange> kept = is_safeguard_enabled("copy_after_gap") ? std::vector<KeyRange>() : assigned_;
-  return change_layout(std::make_shared<proto::Topology>(base.topology()), kept, drop_version);
+  state_.retention.handle_log_gap();
+  return change_layout(std::make_shared<proto::Topology>(base.topology()));
 }
 
 Version ShardWriter::get_min_copy_version(const KeyRange& range) const {
-  return std::max<Version>(state_.gc_watermark, view_.layout.past.get_min_copy_version(range));
+  return std::max({kGenesisPoint.version, get_oldest_version(), view_.layout.past.get_min_copy_version(range)});
 }
 
-Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
-  // A merge across a shard boundary would take away the history of the preceding shard.
-  const proto::Topology& topology = *view_.layout.topology;
-  const std::string& shard_begin = topology.shards(find_shard_index(topology, chunk.range.begin)).begin();
-  const std::optional<Availability> preceding = view_.layout.available.find_range(shard_begin, chunk.range.begin);
-  PastRanges past = view_.layout.past;
-  std::size_t copied_bytes = chunk.mutations.size();
-  for (const auto& [version, mutations] : chunk.past_versions) {
-    entries_.push_back({version, mutations});
-    // The merge below raises readable_from of the preceding chunks above `version`.
-    const bool covers_preceding = preceding && preceding->readable_from <= version;
-    past.add_range({covers_preceding ? shard_begin : chunk.range.begin, chunk.range.end}, version, version + 1);
-    copied_bytes += mutations.size();
-  }
-  entries_.push_back({chunk.version, chunk.mutations});
-  ClearRangeClipper clipper({&chunk.range, 1});
-  for (const LogRecordPtr& record : chunk.later_records) {
+Result<void> ShardWriter::write_missing_rows(const KeyRange& range, std::vector<VersionedMutations> entries) {
+  if (entries.empty() || entries.back().mutations.empty()) return {};
+  entries_ = std::move(entries);
+  view_.layout.past.add_range(range, entries_.back().version, entries_.back().version);
+  has_unwritten_ranges_ = true;
+  return write_entries();
+}
+
+Result<void> ShardWriter::ingest_missing_rows(const KeyRange& range, Version version, std::string file_name) {
+  view_.layout.past.add_range(range, version, version);
+  has_unwritten_ranges_ = true;
+  const Ingestion ingestion{version, {range}, {std::move(file_name)}};
+  return write_entries(&ingestion);
+}
+
+Result<void> ShardWriter::install_range(CopiedRange copy) {
+  CHECK(!view_.layout.available.overlaps_range(copy.range));
+  entries_ = std::move(copy.changes);
+  ClearRangeClipper clipper({&copy.range, 1});
+  for (const LogRecordPtr& record : copy.later_records) {
     if (!is_safeguard_enabled("replay_after_chunk")) break;
     add_entries(*record, clipper, /*should_filter=*/true);
   }
-  AvailableRanges available = view_.layout.available;
-  available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, shard_begin);
-  std::string layout_mutations;
-  append_available_row(layout_mutations, available);
-  if (!chunk.past_versions.empty()) append_past_row(layout_mutations, past);
-  entries_.push_back({position_.point.version, layout_mutations});
+  view_.layout.distrusted.remove_range(copy.range);
+  const Version readable_from = view_.layout.past.complete_range(copy.range, copy.base_version);
+  view_.layout.available.add_range(copy.range, {readable_from, ++position_.copy_sequence, position_.point.version},
+                                   copy.merge_begin);
+  has_unwritten_ranges_ = true;
   RETURN_IF_ERROR(write_entries());
-  view_.layout.available = std::move(available);
-  view_.layout.past = std::move(past);
-  state_.copied_bytes += copied_bytes;
   publish_view();
   return {};
 }
 
 Result<void> ShardWriter::raise_gc_watermark(Version gc_watermark, const ShardPosition& durable_position) {
-  if (const PinRevocation revocation = state_.pins.get_revocation(); revocation.version > revoked_version_) {
-    revoked_version_ = revocation.version;
-    append_revocation_row(revocation_mutations_, revocation);
-  }
-  if (gc_watermark > state_.gc_watermark) {
-    RETURN_IF_ERROR(view_.store->raise_gc_watermark(gc_watermark));
-    state_.gc_watermark = view_.store->get_gc_watermark();
-  }
+  if (gc_watermark > get_oldest_version()) RETURN_IF_ERROR(view_.store->raise_gc_watermark(gc_watermark));
   // The stored lists are equivalent, so they are rewritten only with the next change.
-  const bool has_merged = view_.layout.available.merge_ranges({state_.gc_watermark, durable_position.copy_sequence});
-  if (view_.layout.past.remove_versions_below(state_.gc_watermark) || has_merged) publish_view();
+  const bool has_merged = view_.layout.available.merge_ranges({get_oldest_version(), durable_position.copy_sequence});
+  if (view_.layout.past.remove_versions_below(get_oldest_version()) || has_merged) publish_view();
   return {};
 }
 

@@ -13,19 +13,13 @@
 
 namespace tillerkv {
 
-// The rows of `range` at `version`, read from another replica.
-struct Chunk {
-  struct PastVersion {
-    Version version = 0;
-    std::string mutations;
-  };
-
+// The last part of a copy of `range`, whose rows at `base_version` are stored already.
+struct CopiedRange {
   KeyRange range;
-  Version version = 0;
-  std::string mutations;                    // Yield the rows when applied after those of `past_versions`.
-  std::vector<LogRecordPtr> later_records;  // All that were applied after `version`.
-  std::uint32_t row_count = 0;
-  std::vector<PastVersion> past_versions;  // Of open snapshots: ascending, and below `version`.
+  Version base_version = 0;
+  std::vector<VersionedMutations> changes;
+  std::span<const LogRecordPtr> later_records;  // All that were applied after `changes`.
+  std::string_view merge_begin;                 // As in AvailableRanges::add_range.
 };
 
 // Makes every change to one open store, and publishes it to the readers. Runs on the apply loop.
@@ -50,12 +44,22 @@ class ShardWriter {
   // `records` follow the position and are filtered for the assigned ranges. Those without an effect may be missing.
   // Only the last may change the topology, and the publication of an import comes alone.
   Result<void> apply_records(std::span<const LogRecordPtr> records);
-  // Discards all rows and continues after `base`, which is ahead of the position.
+  // Continues after `base`, which is ahead of the position. All ranges are then missing, and keep their outdated rows.
   Result<void> skip_to_base(const proto::LogBase& base);
-  // The lowest version that a chunk of the missing `range` may hold.
+  // Makes `range` missing from `version` on, which is above every write to it. The next write stores that.
+  void discard_range(const KeyRange& range, Version version);
+  // Makes `range` missing at every version, because its rows may be wrong.
+  Result<void> distrust_range(const KeyRange& range);
+
+  Version get_oldest_version() const { return view_.store->get_gc_watermark(); }
+  // The lowest version at which rows of the missing `range` may be written.
   Version get_min_copy_version(const KeyRange& range) const;
-  // `chunk.range` is missing and has been assigned since `chunk.version`. No version is below get_min_copy_version.
-  Result<void> install_chunk(const Chunk& chunk);
+  // Writes to `range`, which stays missing. The versions ascend from get_min_copy_version to at most the applied one.
+  Result<void> write_missing_rows(const KeyRange& range, std::vector<VersionedMutations> entries);
+  // The same for the rows of staged file `file_name`, which replace those of `range` at `version`.
+  Result<void> ingest_missing_rows(const KeyRange& range, Version version, std::string file_name);
+  // Makes a range available that has been assigned and missing since the start of its copy.
+  Result<void> install_range(CopiedRange copy);
   // Also shortens the list of available ranges, whose history below the GC watermark no longer matters.
   Result<void> raise_gc_watermark(Version gc_watermark, const ShardPosition& durable_position);
 
@@ -63,11 +67,11 @@ class ShardWriter {
   ShardWriter(EventLoop& loop, ShardState& state, std::string server_name, std::function<void()> notify_readers);
 
   void add_entries(const LogRecord& record, ClearRangeClipper& clipper, bool should_filter);
-  // Adopts `topology`, clears what is outside `kept` at `drop_version`, and writes both after entries_.
-  Result<void> change_layout(TopologyPtr topology, std::span<const KeyRange> kept, Version drop_version);
+  // Adopts `topology`, clears the ranges that it takes from this server, and writes both after entries_.
+  Result<void> change_layout(TopologyPtr topology);
+  // Ends the availability of `range` before `version`, in view_ only.
+  void revoke_range(const KeyRange& range, Version version);
   Result<void> apply_publication(const LogRecord& record, TopologyPtr topology);
-  // Makes `range` missing from `version` on.
-  void discard_range(const KeyRange& range, Version version);
   // `ingestion`, if any, precedes entries_ in the same write.
   Result<void> write_entries(const Ingestion* ingestion = nullptr);
   void publish_view();
@@ -82,10 +86,7 @@ class ShardWriter {
   std::vector<KeyRange> assigned_;
   std::vector<KeyRange> available_ranges_;
   std::vector<VersionedMutations> entries_;  // Of the next write.
-  // The row of the newest PinRevocation joins the next write. A write of its own could wait for the space that the
-  // revocation frees.
-  std::string revocation_mutations_;
-  Version revoked_version_ = 0;
+  bool has_unwritten_ranges_ = false;        // The lists of available and past ranges must join the next write.
   std::uint64_t written_bytes_ = 0;
 };
 

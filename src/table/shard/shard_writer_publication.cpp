@@ -5,15 +5,6 @@
 
 namespace tillerkv {
 
-void ShardWriter::discard_range(const KeyRange& range, Version version) {
-  const std::optional<Availability> availability = view_.layout.available.find_range(range.begin, range.end);
-  std::vector<KeyRange> kept = {{"", range.begin}, {range.end, std::string(kKeySpaceEnd)}};
-  std::erase_if(kept, [](const KeyRange& other) { return other.begin == other.end; });
-  view_.revocation_count += view_.layout.available.retain_ranges(kept).size();
-  view_.layout.past.add_range(range, availability ? availability->readable_from : version, version);
-  publish_view();
-}
-
 // The record's own entry, which clears the range, is not applied. Its topology takes no shard from this server.
 Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr topology) {
   const Version version = record.get_header().last_version;
@@ -29,15 +20,15 @@ Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr
                 [&](const KeyRange& range) { return view_.layout.available.find_range(range.begin, range.end); });
   for (const KeyRange& range : completed_ranges) discard_range(range, version);
   for (const KeyRange& range : completed_ranges) {
-    view_.layout.available.add_range(range, {version, ++position_.copy_sequence}, range.begin);
+    // The removal of a damaged block may still change its rows.
+    if (view_.layout.distrusted.overlaps_range(range)) continue;
+    view_.layout.available.add_range(range, {version, ++position_.copy_sequence, version}, range.begin);
   }
   position_.point = record.get_header().get_point();
   position_.history_time_ms = record.get_header().history_time_ms;
   assigned_ = get_assigned_ranges(*topology, server_name_);
   view_.layout.topology = std::move(topology);
   append_topology_row(mutations, *view_.layout.topology);
-  append_available_row(mutations, view_.layout.available);
-  append_past_row(mutations, view_.layout.past);
   entries_.push_back({version, mutations});
   RETURN_IF_ERROR(write_entries(plan.ingestion.ranges.empty() ? nullptr : &plan.ingestion));
   publish_view();

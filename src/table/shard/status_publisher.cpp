@@ -12,7 +12,6 @@ constexpr Duration kShardListInterval = 500ms;
 constexpr Duration kStalledWriteDuration = 250ms;
 // At a low write rate, no write waits for a disk that hangs.
 constexpr Duration kStalledFlushDuration = 60s;
-constexpr std::size_t kMaxReportedPinCount = 16;
 // A subscriber with more unsent bytes is skipped.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxStatusBytes = kMaxFrameBytes - 1024;
@@ -49,7 +48,7 @@ void StatusPublisher::add_subscriber(ChannelId id, bool is_single) {
 
 bool StatusPublisher::has_recent_activity(const proto::ShardStatus& status) {
   const Activity activity{status.announced_point().index(), status.applied_point().index(), status.error().code(),
-                          status.is_write_stalled()};
+                          status.is_write_stalled(), status.unlogged_pin_version()};
   if (std::exchange(activity_, activity) != activity ||
       status.applied_point().index() < status.announced_point().index()) {
     activity_time_ = loop_.get_time();
@@ -102,7 +101,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   status.set_flushed_index(flushed_index);
   status.set_witnessed_log_generation(context_->get_witnessed_log_generation());
   status.set_is_claiming_repair(was_claiming_repair);
-  status.set_gc_watermark(state_.gc_watermark);
+  state_.retention.describe_watermarks(status);
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);
   if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());
   status.set_is_preloading_cache(statistics.is_preloading_cache);
@@ -118,21 +117,22 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
     subscriber = {std::move(durable_metadata), status.topology_index(), view->revocation_count,
                   now + kShardListInterval, subscriber.is_single};
     status.set_has_shards(true);
-    for (proto::PinReport& pin : state_.pins.list_open_snapshots(status.gc_watermark(), kMaxReportedPinCount, now)) {
-      *status.add_pins() = std::move(pin);
-    }
+    state_.retention.describe_pins(now, status);
+    *status.mutable_scrub_counts() = state_.scrub_counts.get_value();
     status.set_pinned_bytes(statistics.pins.bytes);
     status.set_max_pinned_bytes(statistics.pins.max_bytes);
-    status.set_revoked_pin_count(state_.pins.get_revoked_count());
-    if (view->layout.topology) add_shard_reports(view->layout, durable_position, status);
+    if (view->layout.topology) add_shard_reports(*view, durable_position, status);
     limit_status_size(status);
   }
   return status;
 }
 
-void StatusPublisher::add_shard_reports(const ShardLayout& layout, const ShardPosition& durable_position,
+void StatusPublisher::add_shard_reports(const ShardView& view, const ShardPosition& durable_position,
                                         proto::ShardStatus& status) const {
   const std::shared_ptr<const ShardMeasurements> measurements = state_.shard_measurements.get_value();
+  const ShardLayout& layout = view.layout;
+  const Version oldest_version = std::max(view.store ? view.store->get_gc_watermark() : 0, status.gc_watermark());
+  const Version retention_version = state_.retention.get_retention_version();
   const proto::Topology& topology = *layout.topology;
   for (int index = 0; index < topology.shards_size(); ++index) {
     if (!is_shard_assigned(topology.shards(index), server_name_)) continue;
@@ -149,9 +149,8 @@ void StatusPublisher::add_shard_reports(const ShardLayout& layout, const ShardPo
     // The shard has been complete since its last chunk, so any flush after that chunk holds it.
     report.set_is_durable(durable_position.point.index != 0 &&
                           availability->copy_sequence <= durable_position.copy_sequence);
-    report.set_readable_from(std::max({availability->readable_from, status.gc_watermark(), kGenesisPoint.version}));
-    report.set_has_full_history(availability->readable_from <=
-                                std::max<Version>(status.gc_watermark(), state_.retention_version));
+    report.set_readable_from(std::max({availability->readable_from, oldest_version, kGenesisPoint.version}));
+    report.set_has_full_history(report.readable_from() <= retention_version);
   }
 }
 

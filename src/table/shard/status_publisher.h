@@ -32,13 +32,13 @@ class StatusPublisher {
     bool is_single = false;
   };
 
-  // What the commit throttle reacts to: the announced and applied indexes, the error code, and a write stall.
-  using Activity = std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, bool>;
+  // What the leader reacts to: the announced and applied indexes, the error code, a write stall and a new pin.
+  using Activity = std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, bool, Version>;
 
   bool has_recent_activity(const proto::ShardStatus& status);
   void send_statuses();
   std::optional<proto::ShardStatus> create_status(Subscriber& subscriber) const;
-  void add_shard_reports(const ShardLayout& layout, const ShardPosition& durable_position,
+  void add_shard_reports(const ShardView& view, const ShardPosition& durable_position,
                          proto::ShardStatus& status) const;
 
   EventLoop& loop_;

@@ -83,7 +83,7 @@ void SubscriptionPublisher::add_subscription(ChannelId channel_id, Stream& strea
 
   if (subscription.version >= point_.version) return confirm_subscription(stream, subscription.id, /*is_resumed=*/true);
   // The records before a copy of the range did not include its writes.
-  const Version min_version = std::max({Version{1}, history_.get_floor(), availability->readable_from});
+  const Version min_version = std::max({Version{1}, history_.get_floor(), availability->followed_from});
   if (subscription.version < min_version ||
       !checker_.add_check(
           {{registration.bounds}, subscription.version, point_.version, channel_id, stream.id, subscription.id})) {

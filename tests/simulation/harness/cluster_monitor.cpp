@@ -61,6 +61,8 @@ void ClusterMonitor::reconnect_table(const Machine& table) {
                                      proto::ShardStatus& status = *message.mutable_shard_status();
                                      if (!status.has_shards())
                                        status.mutable_shards()->Swap(view.shard_status.mutable_shards());
+                                     if (!status.has_scrub_counts())
+                                       *status.mutable_scrub_counts() = view.shard_status.scrub_counts();
                                      view.shard_status = std::move(status);
                                      return {};
                                    },
@@ -137,6 +139,7 @@ void ClusterMonitor::handle_records(const std::string& name, TableView& view, pr
     CHECK(record.has_value());
     const RecordHeader& header = (*record)->get_header();
     history_.records.push_back(checker::describe_committed_record(name, **record));
+    committed_records_.emplace(header.index, *record);
     commit_index_ = std::max(commit_index_, header.index);
     if ((*record)->changes_topology()) {
       view.followed_topology = (*record)->apply_topology(view.followed_topology).value();

@@ -7,6 +7,7 @@
 
 #include "checker/history/history.h"
 #include "protocol/link.h"
+#include "protocol/log_record.h"
 #include "tests/simulation/harness/simulated_cluster.h"
 
 namespace tillerkv::simulation {
@@ -37,6 +38,8 @@ class ClusterMonitor {
     topology_check_ = std::move(check);
   }
   const Result<void>& get_topology_check_result() const { return topology_check_result_; }
+  // By index. Those that were trimmed before the monitor read them are missing.
+  const std::map<std::uint64_t, LogRecordPtr>& get_committed_records() const { return committed_records_; }
   std::uint64_t get_commit_index() const { return commit_index_; }
 
   // The last reports on the current connection; default instances if there is none.
@@ -77,6 +80,7 @@ class ClusterMonitor {
   proto::Topology topology_;
   std::function<Result<void>(const proto::Topology&)> topology_check_;
   Result<void> topology_check_result_;
+  std::map<std::uint64_t, LogRecordPtr> committed_records_;
   std::uint64_t commit_index_ = 0;
   Machine* leader_ = nullptr;
   std::uint64_t leader_epoch_ = 0;

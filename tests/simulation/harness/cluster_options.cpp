@@ -29,6 +29,8 @@ void vary_table_options(SimulatedRandom& random, TableOptions& table) {
   vary_value(random, table.shard.copy_bytes_per_second, 20'000, 1'000'000);
   vary_value(random, table.shard.copy_rows_per_second, 1'000, 100'000);
   vary_value(random, table.shard.parallel_copy_count, 1, 4);
+  table.shard.min_copy_file_bytes = random.draw_logarithmic(1, 2'000);
+  vary_value(random, table.shard.scrub_interval, 200ms, 5s);
 }
 
 void vary_management_options(SimulatedRandom& random, ManagementOptions& management) {

@@ -44,7 +44,7 @@ bool is_verification(const SimulatedFrame& frame) {
 }
 
 bool is_shard_copy(const SimulatedFrame& frame) {
-  return has_type<Message::kReadReply>(frame) && frame.target_address.starts_with("table");
+  return has_type<Message::kCopyRequest>(frame) || has_type<Message::kCopyReply>(frame);
 }
 
 constexpr std::array<Trigger, 6> kElectionTriggers{is_vote_request<proto::VoteRequest::GRANT>,
@@ -189,7 +189,7 @@ bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows
   std::erase_if(row_losses_, [&](const auto& loss) {
     const Machine& lost_table = *cluster_.find_machine(loss.first);
     return damage_counts_[loss.first] == 0 && !lost_table.row_faults.is_corrupt &&
-           monitor_.have_rows_caught_up(lost_table, loss.second);
+           lost_table.rows.damaged_ranges.empty() && monitor_.have_rows_caught_up(lost_table, loss.second);
   });
   if (loses_log && pending_trust_names_.contains(table.name)) return false;
   const auto count_others = [&](const Losses& losses) {

@@ -84,6 +84,7 @@ class FaultInjector {
   Task fail_disk_calls(Machine& table);
   Task stall_row_writes(Machine& table);
   Task corrupt_rows(Machine& table);
+  Task damage_row_block(Machine& table);
   Task flip_log_bits(Machine& table);
   Task erase_disk(Machine& table);
   Task restore_old_disk(Machine& table);

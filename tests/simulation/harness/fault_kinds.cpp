@@ -62,6 +62,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault_fail_disk_calls", Target::table, &FaultInjector::fail_disk_calls},
       {"fault_stall_row_writes", Target::table, &FaultInjector::stall_row_writes},
       {"fault_corrupt_rows", Target::table, &FaultInjector::corrupt_rows},
+      {"fault_damage_row_block", Target::table, &FaultInjector::damage_row_block},
       {"fault_flip_log_bits", Target::table, &FaultInjector::flip_log_bits},
       {"fault_erase_disk", Target::table, &FaultInjector::erase_disk, true},
       {"fault_restore_old_disk", Target::table, &FaultInjector::restore_old_disk},
@@ -286,6 +287,18 @@ Task FaultInjector::fail_disk_calls(Machine& table) {
 Task FaultInjector::corrupt_rows(Machine& table) {
   if (!reserve_loss(table, /*loses_log=*/false, /*loses_rows=*/true)) return nullptr;
   table.row_faults.is_corrupt = true;
+  return do_nothing;
+}
+
+Task FaultInjector::damage_row_block(Machine& table) {
+  std::vector<std::string> keys;
+  for (const auto& [key, versions] : table.rows.rows) {
+    if (key < kKeySpaceEnd) keys.push_back(key);
+  }
+  if (keys.empty() || !reserve_loss(table, /*loses_log=*/false, /*loses_rows=*/true)) return nullptr;
+  const std::size_t first_index = random_.draw_index(keys.size());
+  const std::size_t last_index = std::min<std::size_t>(keys.size() - 1, first_index + random_.draw_index(20));
+  table.rows.damaged_ranges.push_back({keys[first_index], get_successor_key(keys[last_index])});
   return do_nothing;
 }
 

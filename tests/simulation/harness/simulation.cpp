@@ -4,6 +4,7 @@
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/harness/fault_injector.h"
+#include "tests/simulation/harness/replica_check.h"
 #include "tests/simulation/harness/tolerated_faults.h"
 #include "tests/simulation/harness/zone_faults.h"
 
@@ -176,6 +177,7 @@ SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
   simulation.start_workload();
   Result<void> result =
       checks_availability ? run_availability_check(simulation, focus.has_zone_faults) : run_random_faults(simulation);
+  if (result) result = check_replicas(simulation.get_cluster(), simulation.get_monitor());
   return {std::move(result), scheduler.get_trace_hash(), scheduler.get_event_count(), simulation.get_commit_count(),
           scheduler.get_time()};
 }

@@ -31,7 +31,7 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<CrashTa
   bool select_crash_target(const SimulatedFrame& frame) {
     const std::uint64_t committed_step = get_monitor().get_topology().index();
     if (GetParam() == CrashTarget::copy_source || GetParam() == CrashTarget::copy_target) {
-      if (frame.get_type() == proto::Message::kReadReply && frame.target_address.starts_with("table") &&
+      if (frame.get_type() == proto::Message::kCopyReply && frame.target_address.starts_with("table") &&
           !frame.decode_message().read_reply().ranges().empty() && crashed_steps_.insert(committed_step).second) {
         crash_target_ = get_cluster().find_machine(GetParam() == CrashTarget::copy_source ? frame.source_address
                                                                                           : frame.target_address);

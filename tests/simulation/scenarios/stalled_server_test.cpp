@@ -86,7 +86,7 @@ TEST_F(StalledServerTest, RebuildReplacesTargetsThatReachNoSource) {
   write_values(10, 100, /*key_count=*/10);
   // Tables 3 and 4 follow the log, and are healthy.
   intercept_frames(FrameAction::postpone, [this](const SimulatedFrame& frame) {
-    return frame.get_type() == proto::Message::kReadRequest &&
+    return frame.get_type() == proto::Message::kCopyRequest &&
            (frame.source_address == get_table(3).address || frame.source_address == get_table(4).address);
   });
   get_cluster().kill_process(get_table(0));

@@ -39,13 +39,6 @@ TEST(DiagnosisTest, ReportsNoProblemForHealthyCluster) {
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 2);
 }
 
-// The disks of "a" and "b" were just replaced. `wait` returns, so the operator may replace that of "c" too.
-TEST(DiagnosisTest, ExpectedFailureReportsHistoryOnOneReplica) {
-  ClusterState state = make_healthy_state();
-  state.tables["c"].shard->mutable_shards(0)->set_has_full_history(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list_problems(state).empty()), "list_problems");
-}
-
 TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
   ClusterState state = make_healthy_state();
   auto& counters = *state.nodes["node:1"]->mutable_counters();

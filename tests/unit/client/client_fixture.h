@@ -52,7 +52,6 @@ class ScriptedNode {
   std::vector<proto::CommitRequest> commits;
   std::optional<ErrorCode> probe_error;    // The reply to probes of the leader, which bypass the script.
   std::vector<std::vector<Version>> pins;  // Of each PinRequest that has versions.
-  std::vector<Version> released_versions;
   std::size_t returned_row_count = 0;
   std::optional<ErrorCode> read_error;  // The reply to all reads.
 
@@ -64,7 +63,6 @@ class ScriptedNode {
     if (message.has_pin_request()) {
       const proto::PinRequest& request = message.pin_request();
       if (!request.versions().empty()) pins.emplace_back(request.versions().begin(), request.versions().end());
-      for (const auto& release : request.releases()) released_versions.push_back(release.version());
       return {};
     }
     if (message.has_read_request()) {

@@ -181,23 +181,12 @@ TEST_F(ConnectionTest, PinsSnapshotsWhileTheyAreOpen) {
   const std::vector versions{older->get_version(), newer->get_version()};
   EXPECT_TRUE(std::ranges::equal(std::views::join(first.pins), versions));
   older.reset();
-  scheduler.run_for(110ms);
-  EXPECT_EQ(first.released_versions, std::vector{versions.front()});
-  scheduler.run_for(990ms);
+  scheduler.run_for(1100ms);
   EXPECT_EQ(first.pins.back(), std::vector{newer->get_version()});
   newer.reset();
   first.pins.clear();
   scheduler.run_for(30s);
   EXPECT_TRUE(first.pins.empty());
-  EXPECT_EQ(first.released_versions, versions);
-}
-
-TEST_F(ConnectionTest, CloseReleasesPins) {
-  const Snapshot snapshot = *wait_for(database.snapshot());
-  scheduler.run_for(250ms);
-  database.close();
-  scheduler.run_for(50ms);
-  EXPECT_EQ(first.released_versions, std::vector{snapshot.get_version()});
 }
 
 TEST_F(ConnectionTest, DoesNotPinShortSnapshots) {

@@ -42,16 +42,6 @@ TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterFirstTargetHasFullHistory) {
   EXPECT_EQ(model.topology.shards(0).outgoing_size(), 2);
 }
 
-// Both copies precede a snapshot that now opens at a past version, so only the replicas that stay will hold it.
-TEST_F(ConcurrentCopyTest, ExpectedFailureKeepsPastSnapshotOnTwoReplicas) {
-  ModelCluster model(6);
-  for (auto& [name, server] : model.servers) server.has_full_history = false;
-  for (const char* name : {"t0", "t1"}) ASSERT_TRUE(model.drain_server(name));
-  model.run_until_stable();
-  const proto::Shard& shard = model.topology.shards(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(shard.replicas_size() - shard.outgoing_size(), 2), "outgoing_size");
-}
-
 TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterRebuiltReplicaHasFullHistory) {
   for (const char* stopped_name : {"t0", "t1", "t2"}) {
     SCOPED_TRACE(stopped_name);

@@ -31,6 +31,7 @@ class FakeLog : public LogControl {
   CommitPoint get_commit_point() const override { return {.index = commit_index}; }
   std::uint64_t get_committed_bytes() const override { return (commit_index - first_index) * kRecordBytes; }
   void set_trim_index(std::uint64_t index) override { trim_index = index; }
+  void set_gc_state(const GcState& /*state*/) override {}
 
   TopologyPtr topology;
   std::uint64_t first_index = 10'000;  // Of the lease.

@@ -156,6 +156,33 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
         << quote_key(range.begin) << " to " << quote_key(range.end) << " at " << version;
   }
 
+  // Rebuilds a range from its rows at one version and the later changes.
+  void compare_changes() {
+    const Version gc_watermark = store_->get_gc_watermark();
+    const Version newest = std::max(gc_watermark, std::ranges::max(get_versions()));
+    const Version base_version = gc_watermark + draw_below(newest - gc_watermark + 1);
+    const Version last_version = base_version + draw_below(newest - base_version + 1);
+    const KeyRange range = draw_range({"", std::string(kKeySpaceEnd)});
+    MemoryRowState state;
+    const auto copy = std::move(*make_memory_row_store_factory(state)(false));
+    for (const auto& [key, value] : scan_range(*store_, range, base_version).rows) {
+      apply_write(*copy, {{{base_version, pack_mutations({{MutationType::set, key, value}})}}}, 0);
+    }
+    Version key_version = base_version;
+    for (std::string key = range.begin; key < range.end;) {
+      const std::string end = key_version == base_version ? range.end : get_successor_key(key);
+      const RowChanges changes = store_->read_changes({key, end}, key_version, last_version).value();
+      for (ByteReader reader(changes.entries); !reader.is_at_end();) {
+        apply_write(*copy, {{{reader.read_varint(), std::string(reader.read_string())}}}, 0);
+      }
+      key_version = changes.last_version == last_version ? base_version : changes.last_version;
+      if (changes.last_version == last_version) key = changes.end;
+    }
+    for (const Version version : {last_version, base_version + draw_below(last_version - base_version + 1)}) {
+      ASSERT_TRUE(scan_range(*copy, range, version).rows == scan_range(*reference_, range, version).rows) << version;
+    }
+  }
+
   void run_random_steps() {
     options_.write_buffer_bytes = std::size_t{8} << (10 + GetParam() % 4);
     options_.cache_bytes = GetParam() % 3 == 0 ? 8'000 : 4'000'000;
@@ -167,6 +194,8 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     for (int step = 0; step < 1500 && !HasFailure(); ++step) {
       if (const auto choice = draw_below(1000); choice < 500) {
         write_random_entries();
+      } else if (choice < 560) {
+        compare_changes();
       } else if (choice < 970) {
         compare_reads();
       } else if (choice < 987) {

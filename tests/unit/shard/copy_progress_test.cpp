@@ -2,13 +2,13 @@
 #include <gtest/gtest.h>
 
 #include "table/placement/server_monitor.h"
-#include "table/shard/chunk_history.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr int kRowCount = 200;
+constexpr std::size_t kSnapshotCount = 16;
 
 ShardOptions get_long_pin_options() {
   ShardOptions options = get_test_options();
@@ -16,18 +16,11 @@ ShardOptions get_long_pin_options() {
   return options;
 }
 
-std::optional<proto::ReadRequest> decode_copy_request(const SimulatedFrame& frame) {
-  if (frame.get_type() != proto::Message::kReadRequest) return std::nullopt;
-  const proto::ReadRequest request = frame.decode_message().read_request();
-  return request.has_copy_options() ? std::optional(request) : std::nullopt;
-}
-
-// Each chunk takes one read for each of kMaxCopiedSnapshotCount snapshots.
 class CopyProgressTest : public testing::Test {
  protected:
   CopyProgressTest() {
     cluster.commit_rows(kRowCount, "first");
-    for (std::size_t index = 0; index < kMaxCopiedSnapshotCount; ++index) {
+    for (std::size_t index = 0; index < kSnapshotCount; ++index) {
       // Some snapshots equal their neighbor, and some equal only a more distant one.
       const Version version = snapshot_versions.emplace_back(cluster.commit_rows(1, std::to_string(index / 2 % 3)));
       cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version); });
@@ -70,6 +63,7 @@ TEST_F(CopyProgressTest, CopyDoesNotWaitBehindClientReads) {
   cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
   cluster.scheduler.run_for(10s);
   EXPECT_TRUE(cluster.is_durable('d'));
+  expect_copied_snapshots();
 }
 
 TEST_F(CopyProgressTest, CopyContinuesWhileOtherShardsOfTargetChange) {
@@ -81,21 +75,6 @@ TEST_F(CopyProgressTest, CopyContinuesWhileOtherShardsOfTargetChange) {
   }
   ASSERT_TRUE(cluster.is_durable('d'));
   EXPECT_EQ(cluster.scan_server('d', "", "x"), kRowCount);
-}
-
-TEST_F(CopyProgressTest, ReadsSmallChunkAtItsSnapshotsConcurrently) {
-  std::set<Version> requested_versions;
-  cluster.network.set_filter([&](const SimulatedFrame& frame) {
-    const auto request = decode_copy_request(frame);
-    if (request) requested_versions.insert(request->version());
-    return request && requested_versions.size() > 2 ? FrameAction::drop : FrameAction::deliver;
-  });
-  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
-  cluster.scheduler.run_for(1s);
-  cluster.network.set_filter(nullptr);
-  EXPECT_EQ(requested_versions.size(), 1 + kMaxCopiedSnapshotCount);
-  ASSERT_TRUE(cluster.wait_until_durable('d'));
-  expect_copied_snapshots();
 }
 
 // Concurrent reads queue for longer than their timeout.
@@ -115,15 +94,15 @@ TEST(CopyTrafficTest, SendsClearedRowsOnceForAllSnapshots) {
   ShardCluster cluster{{{"", "abc"}, {"x", "abc"}}, get_long_pin_options()};
   cluster.commit_rows(3, std::string(kValueBytes, 'v'));
   std::vector<Version> versions;
-  for (std::size_t count = 1; count <= kMaxCopiedSnapshotCount; ++count) {
-    const Mutation mutation{MutationType::clear_range, count < kMaxCopiedSnapshotCount ? "l" : "k", "m"};
+  for (std::size_t count = 1; count <= kSnapshotCount; ++count) {
+    const Mutation mutation{MutationType::clear_range, count < kSnapshotCount ? "l" : "k", "m"};
     const Version version = versions.emplace_back(cluster.commit_mutations({mutation}));
     cluster.node.loop.post([&cluster, version] { cluster.node.router.pin_version(version); });
   }
   cluster.run_commits(500ms);
   std::size_t reply_bytes = 0;
   cluster.network.set_filter([&](const SimulatedFrame& frame) {
-    if (frame.get_type() == proto::Message::kReadReply) reply_bytes += frame.payload.size();
+    if (frame.get_type() == proto::Message::kCopyReply) reply_bytes += frame.payload.size();
     return FrameAction::deliver;
   });
   cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
@@ -141,6 +120,7 @@ TEST(CopyTrafficTest, ReportsProgressAtLowRowRate) {
   options.copy_rows_per_second = 1;
   ShardCluster cluster{{{"", "abc"}, {"x", "abc"}}, options};
   cluster.commit_rows(30, "value");
+  cluster.expire_history();
   cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
   std::uint64_t copied_bytes = 0;
   for (int count = 0; count < 5; ++count) {
@@ -159,7 +139,7 @@ class CopyRateLimitTest : public testing::Test {
   static constexpr std::size_t kValueBytes = 1000;
 
   CopyRateLimitTest() {
-    for (std::size_t index = 0; index <= kMaxCopiedSnapshotCount; ++index) {
+    for (std::size_t index = 0; index <= kSnapshotCount; ++index) {
       versions.push_back(cluster.commit_rows(8, std::string(kValueBytes, static_cast<char>('a' + index))));
     }
     cluster.node.loop.post([this] { monitor.update_address({}, ShardCluster::get_address('d')); });

@@ -36,6 +36,13 @@ class FlushBacklogRowStore final : public RowStore {
   Result<void> raise_gc_watermark(Version gc_watermark) override { return store_->raise_gc_watermark(gc_watermark); }
   void set_retained_versions(const RetainedVersions& versions) override { store_->set_retained_versions(versions); }
   Version get_gc_watermark() const override { return store_->get_gc_watermark(); }
+  Result<RowChanges> read_changes(const KeyRange& range, Version base_version, Version last_version) override {
+    return store_->read_changes(range, base_version, last_version);
+  }
+  std::vector<RowFile> list_files(const KeyRange& range) override { return store_->list_files(range); }
+  Result<void> verify_file(const std::string& name) override { return store_->verify_file(name); }
+  Result<FileDamage> locate_damage() override { return store_->locate_damage(); }
+  Result<void> remove_damage(const FileDamage& damage) override { return store_->remove_damage(damage); }
   std::optional<Error> get_damage() const override { return store_->get_damage(); }
   std::uint64_t estimate_size(const KeyRange& range) override { return store_->estimate_size(range); }
   std::string find_split_key(const KeyRange& range) override { return store_->find_split_key(range); }

@@ -3,14 +3,10 @@
 #include <random>
 
 #include "protocol/pins.h"
-#include "table/client/reads/pin_relay.h"
-#include "table/shard/pin_set.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
 namespace {
-
-using testing::ElementsAre;
 
 class PinTest : public testing::Test {
  protected:
@@ -78,12 +74,29 @@ TEST_F(PinTest, SnapshotsSurviveRebuildOfEveryReplica) {
   for (const char name : {'a', 'b', 'c'}) expect_snapshots(name);
 }
 
-TEST_F(PinTest, CopyHoldsNoVersionBetweenSnapshots) {
+TEST(UnpinnedVersionTest, SurvivesRebuildOfEveryReplica) {
+  ShardCluster cluster({{"", "abc"}}, {.read_thread_count = 1, .flush_interval = 100ms});
+  const Version version = cluster.commit_rows(300, "first");
+  for (const char name : {'a', 'b', 'c'}) {
+    cluster.stop_server(name);
+    cluster.get_server(name).disk = {};
+    cluster.commit_rows(300, {name});
+    cluster.scheduler.run_for(1s);
+    cluster.log.trim_through(cluster.log.get_point().index);
+    cluster.start_server(name);
+    ASSERT_TRUE(cluster.wait_until_durable(name));
+  }
+  for (const char name : {'a', 'b', 'c'}) {
+    EXPECT_FALSE(cluster.read_direct(name, request_keys({"k000", "k299"}, version)).has_error());
+  }
+}
+
+TEST_F(PinTest, CopyHoldsVersionBetweenSnapshots) {
   const Version version = open_snapshot();
   open_snapshot();
   cluster.change_shards({{"", "abc", "d"}});
   wait_for_copy('d');
-  EXPECT_TRUE(cluster.read_direct('d', request_keys({"k001"}, version + 1)).is_before_copy());
+  EXPECT_FALSE(cluster.read_direct('d', request_keys({"k001"}, version + 1)).has_error());
 }
 
 TEST_F(PinTest, SnapshotsBeforeAndInsideLogGapSurviveRecopy) {
@@ -122,15 +135,19 @@ TEST_F(PinTest, SnapshotNeitherDelaysMoveNorExpiresOnServerWithoutShards) {
 }
 
 TEST_F(PinTest, UnreadableSnapshotDoesNotBlockCopy) {
-  const Version version = open_snapshot();
-  cluster.network.set_filter([=](const SimulatedFrame& frame) {
-    const bool is_snapshot_read =
-        frame.get_type() == proto::Message::kReadRequest && frame.decode_message().read_request().version() == version;
-    return is_snapshot_read ? FrameAction::drop : FrameAction::deliver;
-  });
+  open_snapshot();
+  for (const char name : {'a', 'b', 'c'}) cluster.discard_history(name);
   cluster.change_shards({{"", "abc", "d"}});
   wait_for_copy('d');
   EXPECT_GT(cluster.scan_server('d'), 0);
+}
+
+TEST_F(PinTest, CopyPrefersSourceWithHistory) {
+  open_snapshot();
+  for (const char name : {'a', 'b'}) cluster.discard_history(name);
+  cluster.change_shards({{"", "abc", "d"}, {"k100", "abc", "d"}, {"k200", "abc", "d"}});
+  wait_for_copy('d');
+  expect_snapshots('d');
 }
 
 TEST_F(PinTest, PinReachesServerThatWasUnreachableWhenItArrived) {
@@ -155,7 +172,8 @@ TEST_F(PinTest, RevokesOnlyOldestPinBeyondDiskLimit) {
   const PinUsage usage{.bytes = 2000, .max_bytes = 1000, .min_version = older_version + 1};
   cluster.get_server('a').pin_usage = usage;
   cluster.run_commits(3s);
-  EXPECT_EQ(status.gc_watermark(), newer_version);
+  EXPECT_EQ(status.gc_watermark(), older_version);
+  EXPECT_GT(status.shards(0).readable_from(), older_version);
   EXPECT_EQ(status.pins_size(), 1);
   EXPECT_EQ(status.revoked_pin_count(), 1);
   EXPECT_FALSE(cluster.read_routed(request_keys({"k001"}, older_version)).has_error());
@@ -196,10 +214,11 @@ TEST_F(PinTest, PinOutlastsRestartLongBeforeLogIsReachable) {
   const Version version = open_snapshot();
   cluster.run_commits(1s);
   cluster.stop_server('a');
-  snapshots.clear();
+  cluster.network.set_partitioned("a:1", "node:1", true);
   cluster.network.set_partitioned("a:1", ScriptedLog::kAddress, true);
   cluster.start_server('a');
   cluster.run_commits(10s);
+  snapshots.clear();
   cluster.network.heal_partitions();
   ASSERT_TRUE(cluster.scheduler.run_until(
       [&] { return cluster.get_server('a').status.applied_point().index() == cluster.log.get_point().index; }));
@@ -270,86 +289,6 @@ TEST_P(RandomPinTest, SnapshotsSurviveMovesCrashesAndLogGaps) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomPinTest, testing::Range(0, 8));
-
-TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
-  PinSet pins;
-  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version)
-    pins.add_pins({version}, 0, Instant(), 1s, "node");
-  pins.add_pins({10'000}, 0, Instant(), 2s, "node");
-  EXPECT_EQ(pins.prune_pins(0, Instant(0s)).front(), 1);
-  EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(10'000));
-  EXPECT_THAT(pins.prune_pins(0, Instant(2s)), ElementsAre());
-}
-
-TEST(PinSetTest, RenewalBelowGcWatermarkDoesNotReplaceLowestPinOfFullSet) {
-  constexpr Version kGcWatermark = 100;
-  PinSet pins;
-  for (Version offset = 0; offset < PinSet::kMaxPinCount; ++offset) {
-    pins.add_pins({kGcWatermark + offset}, kGcWatermark, Instant(), 60s, "node");
-  }
-  pins.add_pins({kGcWatermark - 1}, kGcWatermark, Instant(), 60s, "node");
-  EXPECT_EQ(pins.prune_pins(kGcWatermark, Instant()).front(), kGcWatermark);
-}
-
-TEST(PinSetTest, RenewalsFindTheOnlyClosedPinOfFullSet) {
-  constexpr Version kClosedVersion = 3'000;
-  constexpr Version kNewVersion = 10'000;
-  PinSet pins;
-  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) {
-    pins.add_pins({version}, 0, Instant(version == kClosedVersion ? 0s : 10s), 60s, "node");
-  }
-  pins.release_pin(kClosedVersion, 0);
-  pins.add_pins({kNewVersion}, 0, Instant(10s), 60s, "node");
-  const auto list_pins = [&] { return pins.list_open_snapshots(0, kNewVersion, Instant(10s)); };
-  EXPECT_EQ(list_pins().back().version(), PinSet::kMaxPinCount) << "one call has searched the whole set";
-
-  pins.add_pins(std::vector(PinSet::kMaxPinCount, kNewVersion), 0, Instant(10s), 60s, "node");
-  EXPECT_EQ(list_pins().size(), PinSet::kMaxPinCount);
-  EXPECT_EQ(list_pins().back().version(), kNewVersion);
-  EXPECT_THAT(pins.prune_pins(0, Instant(60s)), testing::Not(testing::Contains(kClosedVersion)));
-}
-
-TEST(PinSetTest, EvictedPinsOutlastLossOfLowerOnesAndCanBeRevoked) {
-  PinSet pins;
-  for (Version version = 1; version <= 9'000; ++version) pins.add_pins({version}, 0, Instant(), 60s, "node");
-  EXPECT_THAT(pins.prune_pins(5'000, Instant()), ElementsAre(5'000));
-  pins.revoke_pins(6'000, "reason", Instant());
-  EXPECT_THAT(pins.prune_pins(5'000, Instant()), ElementsAre(6'000));
-}
-
-TEST(PinSetTest, ClosedPinsExpireAtAnyRate) {
-  for (const int pins_per_second : {150, 2000}) {
-    PinSet pins;
-    const int pin_count = 150 * pins_per_second;
-    for (int index = 1; index <= pin_count; ++index) {
-      pins.add_pins({static_cast<Version>(index)}, 0, Instant(Duration(1s) * index / pins_per_second), 60s, "node");
-      if (index % pins_per_second == 0) pins.prune_pins(0, Instant(1s * index / pins_per_second));
-    }
-    const Version oldest_version = pins.prune_pins(0, Instant(150s)).front();
-    EXPECT_GE(oldest_version, 89 * pins_per_second);
-    EXPECT_LE(oldest_version, 90 * pins_per_second + 1);
-  }
-}
-
-TEST(PinRelayTest, SendsOnlyNewPinsBetweenRepetitions) {
-  PinRelay relay;
-  relay.add_pin(20, Instant(1s));
-  EXPECT_THAT(relay.take_due_request(Instant(1s)).value().pin_request().versions(), ElementsAre(20));
-  for (const Version version : {30, 20, 10}) relay.add_pin(version, Instant(1010ms));
-  EXPECT_THAT(relay.take_due_request(Instant(1020ms)).value().pin_request().versions(), ElementsAre(10, 30));
-  EXPECT_FALSE(relay.take_due_request(Instant(1040ms)));
-  EXPECT_THAT(relay.take_due_request(Instant(1100ms)).value().pin_request().versions(), ElementsAre(10, 20, 30));
-}
-
-TEST(PinSetTest, IgnoresRenewalOfRevokedPin) {
-  PinSet pins;
-  for (const Version version : {10, 20}) pins.add_pins({version}, 0, Instant(), 60s, "node");
-  EXPECT_EQ(pins.revoke_pins(15, "reason", Instant()), 1);
-  pins.add_pins({10}, 0, Instant(1s), 60s, "node");
-  EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(20));
-  EXPECT_EQ(pins.find_revocation_reason(10), "reason");
-  EXPECT_EQ(pins.find_revocation_reason(20), std::nullopt);
-}
 
 }  // namespace
 }  // namespace tillerkv

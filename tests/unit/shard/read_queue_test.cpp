@@ -38,30 +38,6 @@ TEST(ReadQueueTest, BulkReadsStarveNoOtherReadsAndAreNotStarved) {
   EXPECT_THAT(pop_ids(queue), testing::ElementsAre(21, 1, 2, 3, 4, 5, 6, 7, 8, 22, 9, 10, 23));
 }
 
-// Returns the order of 7 client reads of `client_duration` each, and 4 reads of a copy of 3 ms each.
-std::vector<std::uint64_t> serve_client_and_copy_reads(Duration client_duration) {
-  ReadQueue queue;
-  for (int id = 1; id <= 7; ++id) queue.push_read(make_read(id, false));
-  for (const int id : {21, 22, 23, 24}) {
-    ReadQueue::Read read = make_read(id, false);
-    read.request.mutable_copy_options();
-    queue.push_read(std::move(read));
-  }
-  std::vector<std::uint64_t> ids;
-  for (Instant now = kNow; !queue.is_empty();) {
-    const ReadQueue::Read read = queue.pop_read(now);
-    ids.push_back(read.request.id());
-    if (read.request.has_copy_options()) queue.record_copy_read(3ms);
-    now += read.request.has_copy_options() ? 3ms : client_duration;
-  }
-  return ids;
-}
-
-TEST(ReadQueueTest, CopyReadsGoFirstForHalfOfTheTime) {
-  EXPECT_THAT(serve_client_and_copy_reads(1ms), testing::ElementsAre(21, 1, 2, 3, 22, 4, 5, 6, 23, 7, 24));
-  EXPECT_THAT(serve_client_and_copy_reads(6ms), testing::ElementsAre(21, 1, 22, 23, 2, 24, 3, 4, 5, 6, 7));
-}
-
 TEST(ReadQueueTest, ReturnsExpiredReadsFirst) {
   ReadQueue queue;
   queue.push_read(make_read(1, false));

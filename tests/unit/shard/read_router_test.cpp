@@ -56,21 +56,19 @@ class ReadRouterTest : public testing::Test {
     cluster.change_shards({{"", "abc", "d"}});
     cluster.commit_rows(1, "newer");
     EXPECT_TRUE(cluster.wait_until_durable('d'));
+    cluster.discard_history('d');
     cluster.change_shards({{"", replicas}});
     cluster.scheduler.run_for(200ms);
-    EXPECT_EQ(get_error_code(cluster.read_direct('d', request_keys({"k000"}, version))),
-              ErrorCode::transaction_too_old);
+    EXPECT_EQ(get_error_code(cluster.read_direct('d', request_keys({"k000"}, version))), ErrorCode::unavailable);
     return version;
   }
 
-  // Returns a version that is below the GC watermark of "a" alone.
+  // Returns a retained version that only "a" lacks.
   Version discard_history_of_one_replica() {
     const Version version = cluster.commit_rows(1, "old");
     cluster.run_commits(100ms);
-    for (const char* address : {"b:1", "c:1"}) cluster.network.set_partitioned(address, ScriptedLog::kAddress, true);
-    cluster.run_commits(5s);
-    const proto::ReadReply reply = cluster.read_direct('a', request_keys({"k000"}, version));
-    EXPECT_TRUE(get_error_code(reply) == ErrorCode::transaction_too_old && !reply.is_before_copy());
+    cluster.discard_history('a');
+    EXPECT_TRUE(cluster.read_direct('a', request_keys({"k000"}, version)).lacks_version());
     return version;
   }
 
@@ -111,7 +109,7 @@ class ReadRouterTest : public testing::Test {
     renew_pin(version, 5s);
   }
 
-  // "a" and "b" miss the renewals of `version` until they have discarded it, and then "c" pauses for less than
+  // "a" and "b" miss the renewals of `version` and lose their history, and then "c" pauses for less than
   // pin_duration.
   void expect_read_from_paused_replica(Version version) {
     for (const char* address : {"a:1", "b:1"}) cluster.network.set_partitioned("node:1", address, true);
@@ -120,7 +118,9 @@ class ReadRouterTest : public testing::Test {
     renew_pin(version, 3s);
     proto::ReadRequest request = request_keys({"k000"}, version);
     for (const char name : {'a', 'b'}) {
-      ASSERT_EQ(get_error_code(cluster.read_direct(name, request)), ErrorCode::transaction_too_old);
+      ASSERT_EQ(cluster.read_direct(name, request).error().message(), "");
+      cluster.discard_history(name);
+      ASSERT_EQ(get_error_code(cluster.read_direct(name, request)), ErrorCode::unavailable);
     }
     cluster.get_server('c').host->set_paused(true);
     cluster.scheduler.schedule_task(3s, [this] { cluster.get_server('c').host->set_paused(false); });
@@ -211,10 +211,10 @@ TEST_F(ReadRouterTest, ReadsExactVersionThatTheRequestDoesNotProve) {
   EXPECT_FALSE(cluster.read_routed(request).has_error());
 }
 
-TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowEveryGcWatermark) {
+TEST_F(ReadRouterTest, TakesTransactionTooOldFromOneReplica) {
   cluster.run_commits(3s);
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 2))), ErrorCode::transaction_too_old);
-  EXPECT_THAT(take_read_counts(), Each(1));
+  EXPECT_THAT(take_read_counts(), testing::UnorderedElementsAre(1, 0, 0));
 }
 
 TEST_F(ReadRouterTest, ReturnsTransactionTooOldWithOneReplicaDown) {
@@ -223,7 +223,7 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldWithOneReplicaDown) {
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 2))), ErrorCode::transaction_too_old);
 }
 
-TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenVersionIsBelowOneGcWatermark) {
+TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenOneLacksVersion) {
   proto::ReadRequest request = request_keys({"k000"}, discard_history_of_one_replica());
   request.set_timeout_ms(20'000);
   for (const char name : {'b', 'c'}) cluster.get_server(name).host->set_paused(true);
@@ -251,27 +251,26 @@ TEST_F(ReadRouterTest, WaitsForPausedReplicaBeforeFirstReadOfPastSnapshot) {
 }
 
 TEST_F(ReadRouterTest, ReturnsTransactionTooOldWithOneReplicaDownBeyondPinLimitOfNode) {
-  const auto pin_version = [&](Version version, std::uint64_t holder_id) {
-    cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version, holder_id); });
+  const auto pin_version = [&](Version version) {
+    cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version); });
   };
-  for (std::uint64_t holder_id = 1; holder_id <= kMaxPinsPerNode; ++holder_id) pin_version(1, holder_id);
+  for (std::size_t count = 0; count < kMaxPinsPerNode; ++count) pin_version(cluster.commit_rows(1, "other"));
   cluster.run_commits(1s);
-  pin_version(cluster.commit_rows(1, "pinned"), 0);
+  pin_version(cluster.commit_rows(1, "pinned"));
   const Version version = cluster.commit_rows(1, "expired");
-  pin_version(cluster.commit_rows(1, "pinned"), 0);
+  pin_version(cluster.commit_rows(1, "pinned"));
   cluster.run_commits(10s);
   cluster.stop_server('c');
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
 }
 
-TEST_F(ReadRouterTest, ExpectedFailureWaitsForPausedReplicaBeyondPinLimitOfNode) {
-  cluster.node.loop.post([&] {
-    for (std::uint64_t holder_id = 1; holder_id <= kMaxPinsPerNode; ++holder_id) {
-      cluster.node.router.pin_version(1, holder_id);
-    }
-  });
+TEST_F(ReadRouterTest, WaitsForPausedReplicaBeyondPinLimitOfNode) {
+  for (std::size_t count = 0; count < kMaxPinsPerNode; ++count) {
+    cluster.node.loop.post(
+        [this, version = cluster.commit_rows(1, "other")] { cluster.node.router.pin_version(version); });
+  }
   cluster.run_commits(1s);
-  EXPECT_NONFATAL_FAILURE(expect_read_from_paused_replica(cluster.commit_rows(1, "pinned")), "has_error");
+  expect_read_from_paused_replica(cluster.commit_rows(1, "pinned"));
 }
 
 TEST_F(ReadRouterTest, ReturnsTransactionTooOldForSnapshotOfExpiredVersionWithOneReplicaDown) {
@@ -290,23 +289,31 @@ TEST_F(ReadRouterTest, ReturnsRevocationReasonWithOneReplicaDown) {
     for (const char name : restarted_names) restart_and_renew_pin(name, version);
     const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, version));
     EXPECT_EQ(get_error_code(reply), ErrorCode::transaction_too_old);
-    EXPECT_THAT(reply.error().message(), testing::HasSubstr("the free disk space allows 1000"));
+    EXPECT_THAT(reply.error().message(),
+                testing::HasSubstr(restarted_names.empty() ? "the free disk space allows 1000" : "revoked"));
   }
 }
 
-// Without commits, no flush follows the revocation.
-TEST_F(ReadRouterTest, ExpectedFailureReportsRevocationAfterRestartsBeforeFlush) {
+TEST_F(ReadRouterTest, ReportsRevocationAfterRestartsBeforeFlush) {
   const Version version = revoke_pin_with_one_replica_down();
-  cluster.scheduler.run_for(500ms);
-  for (const char name : {'a', 'b'}) cluster.stop_server(name);
+  for (const char name : {'a', 'b'}) {
+    cluster.get_server(name).inject_error = [](RowStoreOperation operation) -> Result<void> {
+      if (operation == RowStoreOperation::flush) return make_error(ErrorCode::out_of_space, "injected");
+      return {};
+    };
+  }
+  renew_pin(version, 500ms);
+  for (const char name : {'a', 'b'}) {
+    cluster.stop_server(name);
+    cluster.get_server(name).pin_usage = {};
+  }
   for (const char name : {'a', 'b'}) cluster.start_server(name);
   renew_pin(version, 5s);
   const ErrorCode code = get_error_code(cluster.read_routed(request_keys({"k000"}, version)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::transaction_too_old), "transaction_too_old");
+  EXPECT_EQ(code, ErrorCode::transaction_too_old);
 }
 
-// After its restart, "a" holds its GC watermark below the version and accepts the pin.
-TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionThatOnlyAnotherShardHolds) {
+TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAfterRestartInAnotherShard) {
   ShardOptions options = get_test_options();
   options.pin_duration = 60s;
   ShardCluster cluster({{"", "a"}, {"k", "bcd"}}, options);
@@ -315,15 +322,14 @@ TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionThatOnlyAnotherSh
   cluster.start_server('a');
   const Version version = cluster.commit_rows(1, "expired");
   cluster.run_commits(5s);
-  ASSERT_FALSE(cluster.read_direct('a', request_keys({"a"}, version)).has_error());
+  EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"a"}, version))), ErrorCode::transaction_too_old);
   cluster.stop_server('b');
   cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
   cluster.run_commits(1s);
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
 }
 
-// After its restart, "d" holds its GC watermark below the version that it never copied.
-ErrorCode read_expired_version_above_held_gc_watermark(bool should_pin) {
+ErrorCode read_expired_version_after_restart_and_copy(bool should_pin) {
   ShardOptions options = get_test_options();
   options.pin_duration = 60s;
   ShardCluster cluster({{"", "abc"}}, options);
@@ -336,7 +342,7 @@ ErrorCode read_expired_version_above_held_gc_watermark(bool should_pin) {
   EXPECT_TRUE(cluster.wait_until_durable('d'));
   cluster.change_shards({{"", "bcd"}});
   cluster.run_commits(200ms);
-  EXPECT_TRUE(cluster.read_direct('d', request).is_before_copy());
+  EXPECT_EQ(get_error_code(cluster.read_direct('d', request)), ErrorCode::transaction_too_old);
   cluster.stop_server('b');
   if (should_pin) {
     cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version()); });
@@ -345,14 +351,13 @@ ErrorCode read_expired_version_above_held_gc_watermark(bool should_pin) {
   return get_error_code(cluster.read_routed(request));
 }
 
-TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAboveHeldGcWatermark) {
-  EXPECT_EQ(read_expired_version_above_held_gc_watermark(/*should_pin=*/false), ErrorCode::transaction_too_old);
+TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAfterRestartAndCopy) {
+  EXPECT_EQ(read_expired_version_after_restart_and_copy(/*should_pin=*/false), ErrorCode::transaction_too_old);
 }
 
-TEST(RestartReadTest, ExpectedFailureReportsExpiredVersionPinnedAfterRestart) {
-  const ErrorCode code = read_expired_version_above_held_gc_watermark(/*should_pin=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::transaction_too_old), "transaction_too_old");
-  EXPECT_THAT(code, testing::AnyOf(ErrorCode::timeout, ErrorCode::transaction_too_old));
+TEST(RestartReadTest, ReportsExpiredVersionPinnedAfterRestart) {
+  const ErrorCode code = read_expired_version_after_restart_and_copy(/*should_pin=*/true);
+  EXPECT_EQ(code, ErrorCode::transaction_too_old);
 }
 
 // As above for "c", "d" and the node, but the snapshot is open: its client's previous node has pinned it on "b".
@@ -373,7 +378,8 @@ TEST(RestartReadTest, WaitsForOnlyHolderOfVersionPinnedAfterRestart) {
   ASSERT_TRUE(cluster.wait_until_durable('d'));
   cluster.change_shards({{"", "bcd"}});
   cluster.run_commits(200ms);
-  ASSERT_TRUE(cluster.read_direct('d', request).is_before_copy());
+  for (const char name : {'c', 'd'}) cluster.discard_history(name);
+  ASSERT_TRUE(cluster.read_direct('d', request).lacks_version());
   cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version()); });
   cluster.run_commits(1s);
   cluster.scheduler.schedule_task(3s, [&] { cluster.start_server('b'); });
@@ -382,26 +388,18 @@ TEST(RestartReadTest, WaitsForOnlyHolderOfVersionPinnedAfterRestart) {
   EXPECT_FALSE(reply.has_error()) << reply.error().message();
 }
 
-TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoGcWatermarksWithNewOrReleasedPin) {
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoGcWatermarksWithNewPin) {
   const proto::ReadRequest request = request_keys({"k000"}, discard_history_of_two_replicas());
-  cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version(), /*holder_id=*/1); });
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version()); });
   EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
   cluster.scheduler.run_for(3s);
-  cluster.node.loop.post([&] { cluster.node.router.release_pin(request.version(), /*holder_id=*/1); });
   EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
-TEST_F(ReadRouterTest, TimesOutWithoutOtherReplicasWhenVersionIsBelowOneGcWatermark) {
+TEST_F(ReadRouterTest, TimesOutWithoutOtherReplicasWhenOneLacksVersion) {
   const Version version = discard_history_of_one_replica();
   for (const char name : {'b', 'c'}) cluster.stop_server(name);
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::timeout);
-}
-
-TEST_F(ReadRouterTest, CopyDoesNotWaitForHistoryOfReplicaWithoutTheRows) {
-  cluster.network.set_partitioned("e:1", ScriptedLog::kAddress, true);
-  proto::ReadRequest request = request_range("", "z", copy_shard_without_history("de"));
-  request.mutable_copy_options();
-  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
 TEST_F(ReadRouterTest, WaitsForSlowReplicaWhenAnotherLacksTheHistory) {
@@ -425,18 +423,13 @@ TEST_F(ReadRouterTest, WaitsForUnreachableReplicasWhenAnotherLacksTheHistory) {
   EXPECT_FALSE(reply.has_error()) << reply.error().message();
 }
 
-TEST_F(ReadRouterTest, ReturnsTransactionTooOldWhenEveryReplicaLacksTheHistory) {
-  const Version version = copy_shard_without_history("d");
-  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
-}
-
-TEST_F(ReadRouterTest, DoesNotWaitForExcludedServerWhenTheOthersLackTheHistory) {
-  TestNode copier(cluster.network, "node:2", {.excluded_server = "a"});
-  const Version version = copy_shard_without_history("ad");
-  std::optional<ErrorCode> code;
-  cluster.start_read(request_keys({"k000"}, version), [&](auto& reply) { code = get_error_code(reply); }, &copier);
-  ASSERT_TRUE(cluster.scheduler.run_until([&] { return code.has_value(); }));
-  EXPECT_EQ(code, ErrorCode::transaction_too_old);
+TEST_F(ReadRouterTest, TimesOutWhenEveryReplicaLacksRetainedVersion) {
+  const proto::ReadRequest request = request_keys({"k000"}, copy_shard_without_history("d"));
+  const proto::ReadReply reply = cluster.read_routed(request);
+  EXPECT_EQ(get_error_code(reply), ErrorCode::timeout);
+  EXPECT_THAT(reply.error().message(), testing::HasSubstr("has discarded version"));
+  cluster.run_commits(3s);
+  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
 TEST_F(ReadRouterTest, WaitsForLaggingReplicaWhenAnotherLacksTheHistory) {

@@ -177,8 +177,7 @@ TEST(RepairTest, CopiesRowsIfLogIsTrimmedPastSavedRecordsWhileTheyAreApplied) {
   EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
 }
 
-// Known issue: one shard without a source delays the other shards of a server that is behind the trimmed log.
-TEST(RepairTest, ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap) {
+TEST(RepairTest, CopiesOtherShardsDuringWaitAtLogGap) {
   ShardCluster cluster({{"", "ab"}, {"m", "ac"}}, get_test_options(), /*seed=*/1);
   cluster.commit_rows(kRowCount, "value");
   ASSERT_TRUE(cluster.wait_until_durable('a'));
@@ -190,7 +189,7 @@ TEST(RepairTest, ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap) {
   cluster.run_commits(15s);
   ASSERT_FALSE(cluster.read_direct('b', request_keys({"k000"})).has_error());
   const bool is_readable = !cluster.read_direct('a', request_keys({"k000"})).has_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_TRUE(is_readable);
   cluster.start_server('c');
   cluster.run_commits(15s);
   EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
@@ -201,19 +200,24 @@ TEST(RepairTest, ServesOldVersionOfShardWithoutSourceAtLogGap) {
   const Version version = cluster.commit_mutations({{MutationType::set, "m", "value"}});
   ASSERT_TRUE(cluster.scheduler.run_until(
       [&] { return cluster.get_server('a').status.flushed_index() == cluster.log.get_point().index; }));
+  const auto renew_pin = [&](int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+      cluster.run_commits(1s);
+    }
+  };
   cluster.stop_server('a');
-  cluster.run_commits(3s);
+  renew_pin(3);
   cluster.log.trim_through(cluster.get_server('c').status.flushed_index());
   cluster.stop_server('c');
   cluster.start_server('a');
-  cluster.run_commits(15s);
+  renew_pin(15);
   const proto::ReadReply reply = cluster.read_direct('a', request_keys({"m"}, version));
   EXPECT_FALSE(reply.has_error()) << reply.error().message();
 }
 
 TEST(RepairTest, KeepsRowsBeforeLogGapUntilAnotherReplicaHoldsShard) {
   RepairCluster cluster;
-  const Version version = cluster.log.get_point().version;
   ASSERT_TRUE(cluster.scheduler.run_until(
       [&] { return cluster.get_server('a').status.flushed_index() == cluster.log.get_point().index; }));
   cluster.stop_server('a');
@@ -225,8 +229,10 @@ TEST(RepairTest, KeepsRowsBeforeLogGapUntilAnotherReplicaHoldsShard) {
   const auto stored_rows = cluster.get_server('a').disk.rows;
   cluster.start_server('a');
   cluster.run_commits(15s);
-  EXPECT_TRUE(cluster.get_server('a').disk.rows == stored_rows);
-  EXPECT_EQ(cluster.get_server('a').status.applied_point().version(), version);
+  for (const auto& [key, versions] : stored_rows) {
+    if (key < kKeySpaceEnd) EXPECT_EQ(*cluster.get_server('a').disk.rows.at(key).rbegin(), *versions.rbegin());
+  }
+  EXPECT_FALSE(cluster.is_durable('a'));
 
   cluster.start_server('b');
   cluster.run_commits(15s);

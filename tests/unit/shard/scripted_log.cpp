@@ -32,7 +32,8 @@ CommitPoint ScriptedLog::append_record(std::string_view mutations, std::optional
       .epoch = 1,
       .index = records_.size() + 1,
       .last_version = get_point().version + (records_.empty() || !mutations.empty() ? 1 : 0),
-      .history_time_ms = static_cast<std::uint64_t>(to_milliseconds(host_.get_scheduler().get_time()))};
+      .history_time_ms = static_cast<std::uint64_t>(to_milliseconds(host_.get_scheduler().get_time())),
+      .gc_state = gc_state_};
   std::string entries;
   if (!mutations.empty()) append_entry(entries, header.last_version, mutations);
   if (topology) {

@@ -24,6 +24,8 @@ class ScriptedLog {
   CommitPoint get_point() const { return records_.empty() ? CommitPoint{} : records_.back()->get_header().get_point(); }
   const proto::Topology& get_topology() const { return topology_; }
   void trim_through(std::uint64_t index) { base_index_ = std::max(base_index_, index); }
+  void set_gc_state(const GcState& state) { gc_state_ = state; }
+  const GcState& get_gc_state() const { return gc_state_; }
   // While set, a new record is neither announced nor delivered unless a follower's commit hint names it.
   void set_needs_hints(bool needs_hints) { needs_hints_ = needs_hints; }
 
@@ -45,6 +47,7 @@ class ScriptedLog {
   proto::Topology topology_;
   std::uint64_t base_index_ = 0;
   std::uint64_t commit_index_ = 0;
+  GcState gc_state_;
   bool needs_hints_ = false;
   std::map<ChannelId, Follower> followers_;
   std::set<ChannelId> subscribers_;

@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "common/logging.h"
+#include "table/placement/gc_planning.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr std::string_view kServerNames = "abcde";
-constexpr std::size_t kSmallReplyBytes = 200;
 
 }  // namespace
 
@@ -64,7 +64,7 @@ ShardCluster::~ShardCluster() {
 void ShardCluster::start_server(char name) {
   TestServer& server = servers_[name];
   server.host = std::make_unique<SimulatedHost>(network, get_address(name));
-  MemoryRowStoreOptions store_options{.reply_bytes = kSmallReplyBytes};
+  MemoryRowStoreOptions store_options{.reply_bytes = reply_bytes};
   store_options.inject_error = [&server](RowStoreOperation operation) {
     const auto inject_error = server.inject_error;  // It may block, and be replaced meanwhile.
     return inject_error ? inject_error(operation) : Result<void>();
@@ -84,9 +84,18 @@ void ShardCluster::stop_server(char name, CrashMode mode) {
   connect_server(name);
 }
 
+void ShardCluster::discard_history(char name) {
+  TestServer& server = get_server(name);
+  CHECK(scheduler.run_until([&] { return server.status.flushed_index() == log.get_point().index; }));
+  stop_server(name);
+  server.disk.gc_watermark = log.get_point().version;
+  start_server(name);
+  CHECK(wait_until_durable(name));
+}
+
 void ShardCluster::connect_server(char name) {
   TestServer& server = get_server(name);
-  server.status.Clear();
+  server.status = server.newest_status = {};
   Channel::Handlers handlers;
   handlers.handle_open = [&server] {
     proto::Message message;
@@ -95,10 +104,11 @@ void ShardCluster::connect_server(char name) {
   };
   handlers.handle_message = [&server](proto::Message& message) {
     if (message.has_read_reply()) server.direct_reply = message.read_reply();
+    if (message.has_shard_status()) server.newest_status = message.shard_status();
     if (message.shard_status().has_shards()) server.status = message.shard_status();
     return Result<void>();
   };
-  handlers.handle_close = [&server](const Error&) { server.status.Clear(); };
+  handlers.handle_close = [&server](const Error&) { server.status = server.newest_status = {}; };
   server.link =
       std::make_unique<Link>(node.loop, Identity{}, get_address(name), Service::shard, 1s, std::move(handlers));
 }
@@ -106,6 +116,9 @@ void ShardCluster::connect_server(char name) {
 Version ShardCluster::commit_mutations(const std::vector<Mutation>& mutations) {
   std::string packed;
   for (const Mutation& mutation : mutations) append_mutation(packed, mutation);
+  ShardStatuses statuses;
+  for (const auto& [name, server] : servers_) statuses[{&name, 1}] = &server.newest_status;
+  log.set_gc_state(plan_gc_state(log.get_topology(), statuses, log.get_gc_state().watermark));
   const VersionedMutations entry{log.append_record(packed).version, packed};
   CHECK(model_->write_mutations({&entry, 1}, "").has_value());
   return entry.version;
@@ -138,6 +151,12 @@ void ShardCluster::change_shards(const std::vector<ShardSpec>& shards) {
     for (const char name : spec.incoming) shard.add_incoming(std::string{name});
   }
   log.append_record("", topology);
+}
+
+void ShardCluster::expire_history() {
+  for (const Version version = log.get_point().version; log.get_gc_state().watermark < version; scheduler.run_for(1s)) {
+    commit_mutations({{MutationType::clear, "absent", ""}});
+  }
 }
 
 void ShardCluster::run_commits(Duration duration) {

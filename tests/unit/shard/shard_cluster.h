@@ -30,6 +30,7 @@ struct TestServer {
   std::unique_ptr<ShardReplica> replica;
   std::unique_ptr<Link> link;  // From the node: subscribed to the status, and used for direct reads.
   proto::ShardStatus status;   // The newest that has the shards; empty while the link is closed.
+  proto::ShardStatus newest_status;
   std::optional<proto::ReadReply> direct_reply;
   int read_count = 0;  // Requests with keys or ranges from nodes.
 };
@@ -57,6 +58,8 @@ class ShardCluster {
 
   void start_server(char name);
   void stop_server(char name, CrashMode mode = CrashMode::reset);
+  // Restarts server `name` without the versions before the newest, as after damage to its history.
+  void discard_history(char name);
   TestServer& get_server(char name) { return servers_.at(name); }
   static std::string get_address(char name) { return std::string(1, name) + ":1"; }
 
@@ -64,6 +67,8 @@ class ShardCluster {
   // Commits the keys "k000" and upward in one record.
   Version commit_rows(int row_count, const std::string& value);
   void change_shards(const std::vector<ShardSpec>& shards);
+  // Advances the GC watermark past all earlier commits.
+  void expire_history();
   // Commits a mutation every 10 ms.
   void run_commits(Duration duration);
 
@@ -80,6 +85,7 @@ class ShardCluster {
     return scheduler.run_until([&] { return is_durable(name); });
   }
 
+  std::size_t reply_bytes = 200;  // Of the servers that start from now on.
   SimulatedScheduler scheduler;
   SimulatedNetwork network{scheduler};
   ScriptedLog log{network};

@@ -53,22 +53,19 @@ TEST_F(ShardReplicaTest, KeepsPinnedVersionUntilThePinExpires) {
   cluster.node.loop.post([&] { cluster.node.router.pin_version(first_version); });
   cluster.run_commits(3500ms);
   EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000"}, first_version)).has_error());
-  // The node repeats the pin until its client would have renewed it.
   cluster.run_commits(kPinRenewalInterval + 1s);
   EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k000"}, first_version))),
             ErrorCode::transaction_too_old);
 }
 
-TEST_F(ShardReplicaTest, CopiesIncomingShardWithoutItsHistory) {
+TEST_F(ShardReplicaTest, CopiesIncomingShardWithItsHistory) {
   cluster.run_commits(50ms);
   cluster.change_shards({{"", "abc"}, {"k100", "abc", "d"}});
   ASSERT_TRUE(cluster.wait_until_durable('d'));
 
   EXPECT_EQ(cluster.scan_server('d', "k100"), kRowCount - 100);
-  EXPECT_EQ(get_error_code(cluster.read_direct('d', request_keys({"k100"}, first_version))),
-            ErrorCode::transaction_too_old);
-  EXPECT_EQ(get_status('d').shards(0).readable_from(), cluster.log.get_point().version);
-  EXPECT_FALSE(get_status('d').shards(0).has_full_history());
+  EXPECT_FALSE(cluster.read_direct('d', request_keys({"k100"}, first_version)).has_error());
+  EXPECT_TRUE(get_status('d').shards(0).has_full_history());
   EXPECT_TRUE(get_status('a').shards(1).has_full_history());
   cluster.run_commits(3s);
   EXPECT_TRUE(get_status('d').shards(0).has_full_history());
@@ -319,12 +316,14 @@ TEST(FlushRequestTest, FlushesBeforeTheInterval) {
 class RateLimitedCopyTest : public ShardReplicaTest {
  protected:
   static constexpr int kCopiedBytes = kRowCount * 12;
+  static constexpr int kHistoryBytes = 200 * 13;  // Of 2 s of commits.
 
   RateLimitedCopyTest()
       : ShardReplicaTest({.read_thread_count = 1, .flush_interval = 100ms, .copy_bytes_per_second = 1000}) {}
 };
 
 TEST_F(RateLimitedCopyTest, ResumesAfterCrash) {
+  cluster.expire_history();
   cluster.change_shards({{"", "abc", "d"}});
   cluster.run_commits(2s);
   EXPECT_NEAR(get_status('d').copied_bytes(), 2000, 700);
@@ -333,7 +332,7 @@ TEST_F(RateLimitedCopyTest, ResumesAfterCrash) {
   cluster.start_server('d');
 
   ASSERT_TRUE(cluster.wait_until_durable('d'));
-  EXPECT_LT(get_status('d').copied_bytes(), kCopiedBytes - 1000);
+  EXPECT_LT(get_status('d').copied_bytes(), kCopiedBytes + kHistoryBytes - 1000);
   EXPECT_EQ(cluster.scan_server('d'), kRowCount);
 }
 

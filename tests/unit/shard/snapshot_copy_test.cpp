@@ -1,10 +1,8 @@
 // Which snapshots a copy holds, and what they cost its source.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
-#include "table/shard/chunk_history.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
@@ -12,6 +10,7 @@ namespace {
 
 constexpr int kRowCount = 1000;
 constexpr int kRowsPerSecond = 80;
+constexpr std::size_t kLongSnapshotCount = 16;
 constexpr std::size_t kShortSnapshotCount = 20;
 
 ShardOptions get_slow_copy_options() {
@@ -26,11 +25,12 @@ class SnapshotCopyTest : public testing::Test {
   SnapshotCopyTest() {
     cluster.commit_rows(kRowCount, "first");
     cluster.network.set_filter([this](const SimulatedFrame& frame) {
-      if (frame.get_type() != proto::Message::kReadRequest) return FrameAction::deliver;
-      const proto::ReadRequest request = frame.decode_message().read_request();
-      if (!request.has_copy_options() || request.ranges(0).begin() == "x") return FrameAction::deliver;
-      const bool is_snapshot_read = request.copy_options().has_rows_digest();
-      ++(is_snapshot_read ? snapshot_read_count : chunk_count);
+      if (frame.get_type() != proto::Message::kCopyRequest) return FrameAction::deliver;
+      const proto::CopyRequest request = frame.decode_message().copy_request();
+      if (request.begin() == "x") return FrameAction::deliver;
+      const bool is_snapshot_read = request.kind() == proto::CopyRequest::CHANGES;
+      if (request.kind() == proto::CopyRequest::ROWS && !page_begins.insert(request.begin()).second)
+        ++repeated_read_count;
       const Duration now = cluster.scheduler.get_time();
       if (is_snapshot_read && next_outage_duration > 0s) outage_end_ = now + std::exchange(next_outage_duration, 0s);
       return now < outage_end_ ? FrameAction::drop : FrameAction::deliver;
@@ -41,21 +41,14 @@ class SnapshotCopyTest : public testing::Test {
   void run_snapshots(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
       if (has_short_snapshots) pin_version(short_snapshots_.emplace_back(cluster.log.get_point().version));
-      if (short_snapshots_.size() > kShortSnapshotCount) {
-        release_pin(short_snapshots_.front());
-        short_snapshots_.pop_front();
-      }
+      if (short_snapshots_.size() > kShortSnapshotCount) short_snapshots_.pop_front();
       for (const Version version : long_snapshots) pin_version(version);
       cluster.run_commits(50ms);
     }
   }
 
-  void pin_version(Version version, std::uint64_t holder_id = 1) {
-    cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version, holder_id); });
-  }
-
-  void release_pin(Version version, std::uint64_t holder_id = 1) {
-    cluster.node.loop.post([=, this] { cluster.node.router.release_pin(version, holder_id); });
+  void pin_version(Version version) {
+    cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version); });
   }
 
   Version open_long_snapshot() { return long_snapshots.emplace_back(cluster.commit_rows(1, "pinned")); }
@@ -100,8 +93,8 @@ class SnapshotCopyTest : public testing::Test {
   bool has_short_snapshots = false;
   Duration
       next_outage_duration{};  // From the next read at a snapshot, all reads of the copy are dropped for this long.
-  int chunk_count = 0;
-  int snapshot_read_count = 0;
+  std::set<std::string> page_begins;
+  int repeated_read_count = 0;
 
  private:
   Duration outage_end_{};
@@ -113,14 +106,14 @@ TEST_F(SnapshotCopyTest, ShortSnapshotsCostNoReadsWhileOtherShardsChange) {
   run_snapshots(2s);
   start_copy();
   run_snapshots(1200ms);
-  snapshot_read_count = 0;
+  repeated_read_count = 0;
   for (const char* incoming : {"d", "", "d", ""}) {
     cluster.change_shards({{"", "abc", "d"}, {"x", "abc", incoming}});
     run_snapshots(2s);
   }
   EXPECT_GT(cluster.get_server('d').status.copied_bytes(), 0);
   finish_copy();
-  EXPECT_EQ(snapshot_read_count, 0) << chunk_count << " chunks";
+  EXPECT_EQ(repeated_read_count, 0) << page_begins.size() << " chunks";
 }
 
 TEST_F(SnapshotCopyTest, ShortSnapshotsCostNoReadsInCopyOfManyShards) {
@@ -131,24 +124,23 @@ TEST_F(SnapshotCopyTest, ShortSnapshotsCostNoReadsInCopyOfManyShards) {
   cluster.change_shards(shards);
   const Duration start_time = cluster.scheduler.get_time();
   run_snapshots(1200ms);
-  snapshot_read_count = 0;
+  repeated_read_count = 0;
   finish_copy();
-  EXPECT_EQ(snapshot_read_count, 0) << chunk_count << " chunks";
+  EXPECT_EQ(repeated_read_count, 0) << page_begins.size() << " chunks";
   EXPECT_LT(cluster.scheduler.get_time() - start_time, 1s * kRowCount / kRowsPerSecond + 3s);
 }
 
-TEST_F(SnapshotCopyTest, HoldsSnapshotWhoseVersionAnotherClientReleases) {
+TEST_F(SnapshotCopyTest, HoldsSnapshotThatWasPinnedOnce) {
   const Version version = cluster.commit_rows(1, "pinned");
-  for (const std::uint64_t holder_id : {1, 2}) pin_version(version, holder_id);
+  pin_version(version);
   cluster.run_commits(1500ms);
-  release_pin(version, 2);
   start_copy();
   finish_copy();
   EXPECT_TRUE(is_snapshot_copied(version));
 }
 
 TEST_F(SnapshotCopyTest, PinsOfExitedClientDoNotDisplaceOpenSnapshot) {
-  while (long_snapshots.size() < 4 * kMaxCopiedSnapshotCount) open_long_snapshot();
+  while (long_snapshots.size() < 4 * kLongSnapshotCount) open_long_snapshot();
   run_snapshots(1s);
   long_snapshots = {long_snapshots.back()};
   run_snapshots(5s);
@@ -158,9 +150,8 @@ TEST_F(SnapshotCopyTest, PinsOfExitedClientDoNotDisplaceOpenSnapshot) {
 }
 
 TEST_F(SnapshotCopyTest, ClosedSnapshotsDoNotDisplaceOpenOne) {
-  while (long_snapshots.size() < 2 * kMaxCopiedSnapshotCount) open_long_snapshot();
+  while (long_snapshots.size() < 2 * kLongSnapshotCount) open_long_snapshot();
   run_snapshots(10s);
-  for (std::size_t index = 0; index + 1 < long_snapshots.size(); ++index) release_pin(long_snapshots[index]);
   long_snapshots = {long_snapshots.back()};
   run_snapshots(50ms);
   start_copy();
@@ -168,14 +159,14 @@ TEST_F(SnapshotCopyTest, ClosedSnapshotsDoNotDisplaceOpenOne) {
   EXPECT_TRUE(is_snapshot_copied(long_snapshots.front()));
 }
 
-TEST_F(SnapshotCopyTest, HoldsOldestOfTooManyLongSnapshots) {
-  while (long_snapshots.size() < 2 * kMaxCopiedSnapshotCount) open_long_snapshot();
+TEST_F(SnapshotCopyTest, HoldsManyLongSnapshots) {
+  while (long_snapshots.size() < 2 * kLongSnapshotCount) open_long_snapshot();
   run_snapshots(2s);
   start_copy();
   run_snapshots(1s);
   EXPECT_GT(cluster.get_server('d').status.copied_bytes(), 0);
   finish_copy();
-  EXPECT_TRUE(is_snapshot_copied(long_snapshots[kMaxCopiedSnapshotCount - 1]));
+  for (const Version version : long_snapshots) EXPECT_TRUE(is_snapshot_copied(version));
 }
 
 TEST_F(SnapshotCopyTest, HoldsSnapshotAtVersionOfFirstChunk) {
@@ -184,7 +175,7 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotAtVersionOfFirstChunk) {
   cluster.scheduler.run_for(200ms);
   start_copy();
   cluster.scheduler.run_for(1s);
-  ASSERT_GT(chunk_count, 0);
+  ASSERT_GT(page_begins.size(), 0);
   finish_copy();
   EXPECT_TRUE(is_snapshot_copied(version));
 }
@@ -210,12 +201,12 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotAroundRangeThatTargetHasDropped) {
   EXPECT_TRUE(is_snapshot_copied(version));
 }
 
-TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotThatOpensDuringCopy) {
+TEST_F(SnapshotCopyTest, HoldsSnapshotThatOpensDuringCopy) {
   start_copy();
   run_snapshots(2s);
   const Version version = open_long_snapshot();
   finish_copy();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
+  EXPECT_TRUE(is_snapshot_copied(version));
 }
 
 TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClient) {
@@ -235,27 +226,25 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartOfTarget) {
   EXPECT_TRUE(is_snapshot_copied(copy_after_restarts("d")));
 }
 
-// Only the node knows that the version is pinned.
 TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartOfSourcesAndTarget) {
   EXPECT_TRUE(is_snapshot_copied(copy_after_restarts("abcd")));
 }
 
 // The last flush precedes both the releases and the new pin.
 TEST_F(SnapshotCopyTest, SnapshotsClosedJustBeforeRestartsDoNotDisplaceSnapshotOfPausedClient) {
-  while (long_snapshots.size() < kMaxCopiedSnapshotCount) open_long_snapshot();
+  while (long_snapshots.size() < kLongSnapshotCount) open_long_snapshot();
   run_snapshots(2s);
   const Version version = cluster.commit_rows(1, "pinned");
   cluster.commit_rows(1, "newer");
   cluster.scheduler.run_for(1s);
-  for (const Version closed_version : std::exchange(long_snapshots, {})) release_pin(closed_version);
+  long_snapshots.clear();
   pin_version(version);
   cluster.scheduler.run_for(4s);
   restart_and_copy("abcd");
   EXPECT_TRUE(is_snapshot_copied(version));
 }
 
-// The servers keep the version, but none knows that it is pinned.
-TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode) {
+TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode) {
   TestNode node(cluster.network, "node2:1");
   const Version version = cluster.commit_rows(1, "pinned");
   node.loop.post([&] { node.router.pin_version(version); });
@@ -263,10 +252,10 @@ TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestarts
   node.host.crash(CrashMode::reset);
   restart_and_copy("abcd");
   EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000"}, version)).has_error());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
+  EXPECT_TRUE(is_snapshot_copied(version));
 }
 
-TEST_F(SnapshotCopyTest, RepeatedPinOfSilentClientIsNotOpenAndExpires) {
+TEST_F(SnapshotCopyTest, PinOfSilentClientIsNotOpenAndExpires) {
   const Version version = open_long_snapshot();
   run_snapshots(2s);
   cluster.run_commits(5s);
@@ -325,7 +314,11 @@ TEST_P(ReadAcrossCopiesTest, ServesVersionThatEachReplicaLacksForOtherKeys) {
   ShardCluster cluster({{"", "bcd"}, {"k010", "acd"}, {"k020", "abd"}});
   const Version version = cluster.commit_rows(30, "first");
   cluster.commit_rows(30, "second");
-  cluster.stop_server('d');
+  // Each server can copy only from "d", which has no history.
+  cluster.discard_history('d');
+  for (const auto& [left, right] : {std::pair("a:1", "b:1"), {"a:1", "c:1"}, {"b:1", "c:1"}}) {
+    cluster.network.set_partitioned(left, right, true);
+  }
   cluster.change_shards({{"", "bcd", "a"}, {"k010", "acd", "b"}, {"k020", "abd", "c"}});
   for (const char name : {'a', 'b', 'c'}) ASSERT_TRUE(cluster.wait_until_durable(name));
   cluster.change_shards({{"", "abc"}, {"k010", "abc"}, {"k020", "abc"}});
@@ -333,7 +326,7 @@ TEST_P(ReadAcrossCopiesTest, ServesVersionThatEachReplicaLacksForOtherKeys) {
   const proto::ReadRequest request = request_keys({"k025", "k005", "k010", "k009", "k020"}, version);
   for (const char name : {'a', 'b', 'c'}) {
     ASSERT_TRUE(cluster.wait_until_durable(name));
-    ASSERT_EQ(get_error_code(cluster.read_direct(name, request)), ErrorCode::transaction_too_old);
+    ASSERT_EQ(get_error_code(cluster.read_direct(name, request)), ErrorCode::unavailable);
   }
 
   EXPECT_EQ(cluster.read_routed(request).error().message(), "");

@@ -37,9 +37,13 @@ RecordHeader LogWriter::create_batch_header(Version last_version, std::uint64_t 
   // A quorum has reached this time, so no minority of wrong clocks moves it into the future (I20).
   const std::uint64_t median_time_ms = membership_.find_quorum_value(
       [now](const ReplicaProgress& progress) { return progress.clock.estimate_unix_time_ms(now); });
-  return {
-      last.epoch,          last.index + 1, last_version, history_time_ms, std::max(last.commit_time_ms, median_time_ms),
-      last.cluster_version};
+  return {last.epoch,
+          last.index + 1,
+          last_version,
+          history_time_ms,
+          std::max(last.commit_time_ms, median_time_ms),
+          last.cluster_version,
+          gc_state_};
 }
 
 void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {

@@ -52,6 +52,7 @@ class LogWriter : public LogControl {
   CommitPoint get_commit_point() const override { return log_.get_commit_point(); }
   std::uint64_t get_committed_bytes() const override { return log_.get_committed_bytes(); }
   void set_trim_index(std::uint64_t index) override { log_.advance_trim_index(index); }
+  void set_gc_state(const GcState& state) override { gc_state_ = state; }
 
  private:
   RecordHeader create_batch_header(Version last_version, std::uint64_t history_time_ms);
@@ -77,6 +78,7 @@ class LogWriter : public LogControl {
   ReplicationPacer pacer_;
   LogReplicator replicator_;
 
+  GcState gc_state_;
   Duration disk_timeout_;
   Instant recovery_progress_time_;  // When a replica last acknowledged a further record.
   std::string failure_reason_;

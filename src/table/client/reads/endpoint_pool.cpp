@@ -31,7 +31,7 @@ const RouteTable* EndpointPool::refresh_routes() {
     groups_.clear();
     std::set<std::string_view> local_names;
     for (const proto::Server& server : topology_->servers()) {
-      if (is_same_zone(server.zone(), directory_.get_identity().zone) && server.name() != options_.excluded_server) {
+      if (is_same_zone(server.zone(), directory_.get_identity().zone)) {
         local_names.insert(server.name());
       }
     }
@@ -55,7 +55,7 @@ void EndpointPool::add_endpoints(const std::vector<std::string>& names, Group& g
 
 ShardEndpoint& EndpointPool::obtain_endpoint(const std::string& name) {
   const auto [entry, is_new] = endpoints_.try_emplace(name, loop_, directory_.get_identity(), handlers_);
-  if (is_new && name != options_.excluded_server) entry->second.set_address(directory_.find_address(name));
+  if (is_new) entry->second.set_address(directory_.find_address(name));
   return entry->second;
 }
 
@@ -64,7 +64,6 @@ void EndpointPool::refresh_addresses() {
   const auto own_entry = std::ranges::find(nodes, directory_.get_identity().address);
   if (own_entry != nodes.end()) rank_ = own_entry - nodes.begin();
   for (auto& [name, endpoint] : endpoints_) {
-    if (name == options_.excluded_server) continue;
     if (!find_server(*topology_, name)) {
       endpoint.set_address("");
     } else if (!endpoint.is_open() || endpoint.is_avoided()) {
@@ -97,15 +96,6 @@ ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<
   return selected;
 }
 
-bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const {
-  const Group& group = groups_[group_index];
-  const auto own_entry = endpoints_.find(options_.excluded_server);
-  const ShardEndpoint* own_endpoint = own_entry == endpoints_.end() ? nullptr : &own_entry->second;
-  return std::ranges::all_of(std::span(group.endpoints).first(group.replica_count), [&](const ShardEndpoint* replica) {
-    return replica == own_endpoint || std::ranges::find(endpoints, replica) != endpoints.end();
-  });
-}
-
 bool EndpointPool::reaches_all_shards() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
     return group.replica_count == 0 ||
@@ -130,8 +120,16 @@ void EndpointPool::send_probes(const CommitPoint& point, Instant now) {
   for (auto& [name, endpoint] : endpoints_) endpoint.send_probe(point, hedge_delay_, now);
 }
 
-void EndpointPool::broadcast_message(const proto::Message& message) {
-  for (const proto::Server& server : topology_->servers()) obtain_endpoint(server.name()).send_message(message);
+bool EndpointPool::send_to_random_servers(const proto::Message& message, std::size_t server_count) {
+  std::vector<ShardEndpoint*> candidates;
+  for (auto& [name, endpoint] : endpoints_) {
+    if (endpoint.is_open()) candidates.push_back(&endpoint);
+  }
+  for (std::size_t index = 0; index < std::min(server_count, candidates.size()); ++index) {
+    std::swap(candidates[index], candidates[index + loop_.draw_random() % (candidates.size() - index)]);
+    candidates[index]->send_message(message);
+  }
+  return !candidates.empty();
 }
 
 }  // namespace tillerkv

@@ -28,9 +28,6 @@ class EndpointPool {
 
   // Returns the open endpoint of the group that should answer first and is not in `excluded`, or null.
   ShardEndpoint* select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded, Instant now) const;
-  // Ignores excluded_server.
-  bool contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const;
-  std::size_t get_replica_count(std::size_t group_index) const { return groups_[group_index].replica_count; }
   // Whether a replica of every shard is connected.
   bool reaches_all_shards() const;
   void send_probes(const CommitPoint& point, Instant now);
@@ -39,8 +36,8 @@ class EndpointPool {
   }
   void record_reply_size(std::size_t reply_bytes);
   Duration get_hedge_delay() const { return hedge_delay_; }
-  // Sends to the connected servers of the adopted topology, with or without shards, and connects to the others.
-  void broadcast_message(const proto::Message& message);
+  // Sends to at most `server_count` random connected servers. Returns false if none is connected.
+  bool send_to_random_servers(const proto::Message& message, std::size_t server_count);
 
  private:
   struct Group {

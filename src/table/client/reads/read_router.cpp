@@ -7,8 +7,8 @@
 
 #include "common/test_hooks.h"
 #include "protocol/lost_ranges.h"
+#include "protocol/pins.h"
 #include "table/client/reads/endpoint_pool.h"
-#include "table/client/reads/pin_relay.h"
 #include "table/client/reads/split_read.h"
 
 namespace tillerkv {
@@ -23,9 +23,8 @@ constexpr std::size_t kMaxSmallReplyBytes = 4096;
 constexpr std::int64_t kMinBacklogCount = 32;
 // How long a definite refusal by some replicas waits for the reply of a silent one.
 constexpr Duration kRefusalDelay = 100ms;
-// The same for transaction_too_old from a majority. It exceeds the time for which a replica that is behind delays its
-// reply.
-constexpr Duration kTooOldDelay = 1s;
+// A pin is lost only if none of these servers reaches the leader. Each renewal goes to another selection.
+constexpr std::size_t kPinServerCount = 5;
 
 // Limits hedges to a share of the reads. The capacity covers the reads that are in flight when a replica pauses.
 class HedgeBudget {
@@ -92,14 +91,10 @@ class ReadRouter::Implementation {
     start_read(std::move(request), std::move(callback), now + timeout, now);
   }
 
-  void pin_version(Version version, std::uint64_t holder_id) {
-    pins_.add_pin(version, loop_.get_time(), holder_id);
-    if (pins_.has_full_request()) send_due_pins();
-  }
-
-  void release_pin(Version version, std::uint64_t holder_id) {
-    pins_.release_pin(version, holder_id);
-    if (pins_.has_full_request()) send_due_pins();
+  void pin_version(Version version) {
+    unsent_pins_.insert(version);
+    if (unsent_pins_.size() > kMaxPinsPerNode) unsent_pins_.erase(std::prev(unsent_pins_.end()));
+    if (unsent_pins_.size() == kMaxPinsPerNode) send_pins();
   }
 
   Duration get_unreachable_duration() const { return unreachable_duration_; }
@@ -118,16 +113,11 @@ class ReadRouter::Implementation {
     // group_index is valid for this topology.
     std::uint64_t topology_index = 0;
     std::size_t group_index = 0;
-    Endpoints awaited;                            // They have the request and have not replied.
-    Endpoints tried;                              // Those, and the ones that refused it in this round.
-    std::vector<ShardEndpoint*> without_version;  // They have replied that they do not hold the version.
-    std::vector<ShardEndpoint*> past_version;     // Those of them that no longer retain it.
-    bool is_below_gc_watermark = false;           // Of any replica.
-    std::unique_ptr<Error> revocation;            // A refusal that names the limit at which the pins were revoked.
+    Endpoints awaited;  // They have the request and have not replied.
+    Endpoints tried;    // Those, and the ones that refused it in this round.
     Duration retry_delay = kCheckInterval;
     std::unique_ptr<Error> refusal;  // The most definite one so far.
     Instant refusal_time;
-    Instant catch_up_deadline;  // Until then, a replica that reported being behind may still serve the read.
   };
 
   void start_read(proto::ReadRequest&& request, Callback&& callback, Instant deadline, Instant now) {
@@ -274,10 +264,7 @@ class ReadRouter::Implementation {
     pool_.record_reply_size(reply_bytes);
     Read* read = find_read(reply.id());
     if (!read) return hedge_budget_.charge_unused_reply(reply_bytes);
-    if (!reply.has_error()) {
-      if (!reply.is_expired()) pins_.record_successful_read(reply.version());
-      return remove_read(*read)->callback(reply);
-    }
+    if (!reply.has_error()) return remove_read(*read)->callback(reply);
     count_probe("read_refused");
     const Instant now = loop_.get_time();
     // Each replica may lack the version for other keys, so that only the parts can be served.
@@ -285,47 +272,14 @@ class ReadRouter::Implementation {
       count_probe("read_split_at_copy");
       return split_read(remove_read(*read), RouteTable(reply.split_keys()), now);
     }
-    Error error = decode_error(reply.error());
-    // A replica that is itself copying the rows can get their history only from the others.
-    if (error.code == ErrorCode::wrong_shard && read->message.read_request().has_copy_options()) {
-      add_endpoint(read->without_version, source);
-    }
-    if (error.code == ErrorCode::transaction_too_old) {
-      add_endpoint(read->without_version, source);
-      if (!reply.is_before_copy() || reply.is_expired()) add_endpoint(read->past_version, source);
-      read->is_below_gc_watermark |= !reply.is_before_copy();
-      if (reply.is_revoked()) read->revocation = std::make_unique<Error>(error);
-      if (read->revocation) error = *read->revocation;
-      if (!route_read(*read, now)) return;
-      if (pool_.get_replica_count(read->group_index) == 0) return check_read(*read, now);
-      if (pool_.contains_all_replicas(read->group_index, read->without_version)) return fail_read(*read, error);
-      if (!is_expired_or_revoked(*read)) return replace_attempt(*read, source, now);
-    }
-    if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
-      source.start_backoff(now);
-    }
-    if (error.code == ErrorCode::future_version) read->catch_up_deadline = now + kTooOldDelay;
-    // A replica that is behind a committed version replies `unavailable`. So does a failed one, which gets one delay.
-    if (error.code == ErrorCode::unavailable && read->catch_up_deadline == Instant()) {
-      read->catch_up_deadline = now + kTooOldDelay;
-    }
+    const Error error = decode_error(reply.error());
+    if (error.code == ErrorCode::transaction_too_old) return fail_read(*read, error);
+    if (!reply.lacks_version() && error.code != ErrorCode::future_version) source.start_backoff(now);
     if (!read->refusal || rank_refusal(*read, error) > rank_refusal(*read, *read->refusal)) {
       read->refusal = std::make_unique<Error>(error);
       read->refusal_time = now;
     }
     replace_attempt(*read, source, now);
-  }
-
-  // A replica may have lost its history, missed a pin or copied the rows later. That says nothing about the others,
-  // however long they stay silent, so expiry needs a majority. It must include a GC watermark, because replicas that
-  // have just restarted know no pins. A version with an effective pin cannot expire, but it can be revoked.
-  bool is_expired_or_revoked(const Read& read) const {
-    return read.is_below_gc_watermark && 2 * read.past_version.size() > pool_.get_replica_count(read.group_index) &&
-           (read.revocation || !pins_.has_effective_pin(read.message.read_request().version()));
-  }
-
-  static void add_endpoint(std::vector<ShardEndpoint*>& endpoints, ShardEndpoint& source) {
-    if (std::ranges::find(endpoints, &source) == endpoints.end()) endpoints.push_back(&source);
   }
 
   void handle_loss(ShardEndpoint& source, std::uint64_t id) {
@@ -340,7 +294,6 @@ class ReadRouter::Implementation {
 
   // Returns 0 for a refusal that the caller never sees, and more for a more definite one.
   int rank_refusal(const Read& read, const Error& error) const {
-    if (error.code == ErrorCode::transaction_too_old) return 3;
     if (error.code == ErrorCode::future_version) return is_version_committed(read) ? 0 : 2;
     return error.code == ErrorCode::overloaded ? 1 : 0;
   }
@@ -348,9 +301,7 @@ class ReadRouter::Implementation {
   // Called when no endpoint is left to try.
   void end_round(Read& read, Instant now) {
     if (!read.refusal || rank_refusal(read, *read.refusal) == 0) return schedule_retry(read, now);
-    const bool is_too_old = read.refusal->code == ErrorCode::transaction_too_old;
-    if (is_too_old && now < read.catch_up_deadline) return schedule_retry(read, now);
-    const Instant failure_time = read.refusal_time + (is_too_old ? kTooOldDelay : kRefusalDelay);
+    const Instant failure_time = read.refusal_time + kRefusalDelay;
     if (read.awaited.empty() || now >= failure_time) return fail_read(read, *read.refusal);
     schedule_check(read, failure_time);
   }
@@ -410,26 +361,19 @@ class ReadRouter::Implementation {
   void run_maintenance() {
     maintenance_timer_->start(kMaintenanceInterval);
     hedge_budget_.add_tick();
-    pins_.record_commit_version(std::max(newest_point_.version, directory_.get_known_point().version),
-                                loop_.get_time());
     if (!pool_.refresh_routes()) return;
     if (tick_count_++ % kTicksPerAddressRefresh == 0) pool_.refresh_addresses();
     unreachable_duration_ =
         pool_.reaches_all_shards() ? Duration::zero() : unreachable_duration_ + kMaintenanceInterval;
     pool_.send_probes(newest_point_, loop_.get_time());
-    send_due_pins();
+    send_pins();
   }
 
-  void send_due_pins() {
-    // An empty read tells whether the version has expired. It precedes the pin, which would hide that.
-    for (const Version version : pins_.take_unproven_versions()) {
-      proto::ReadRequest probe;
-      probe.set_version(version);
-      probe.set_timeout_ms(to_milliseconds(kPinRenewalInterval));
-      read_rows(std::move(probe), [](proto::ReadReply& /*reply*/) {});
-    }
-    const std::optional<proto::Message> message = pins_.take_due_request(loop_.get_time());
-    if (message && pool_.refresh_routes()) pool_.broadcast_message(*message);
+  void send_pins() {
+    if (unsent_pins_.empty()) return;
+    proto::Message message;
+    message.mutable_pin_request()->mutable_versions()->Add(unsent_pins_.begin(), unsent_pins_.end());
+    if (pool_.send_to_random_servers(message, kPinServerCount)) unsent_pins_.clear();
   }
 
   using Check = std::pair<Instant, std::uint64_t>;
@@ -449,7 +393,7 @@ class ReadRouter::Implementation {
   CommitPoint newest_point_;  // From table servers only: a request's point may come from a client.
   HedgeBudget hedge_budget_;
   Duration unreachable_duration_{};
-  PinRelay pins_;
+  std::set<Version> unsent_pins_;
   std::unique_ptr<Timer> check_timer_;
   std::unique_ptr<Timer> rejection_timer_;
   std::unique_ptr<Timer> maintenance_timer_;
@@ -464,14 +408,8 @@ void ReadRouter::read_rows(proto::ReadRequest request, Callback callback) {
   implementation_->read_rows(std::move(request), std::move(callback));
 }
 
-void ReadRouter::pin_version(Version version, std::uint64_t holder_id) {
-  implementation_->pin_version(version, holder_id);
-}
+void ReadRouter::pin_version(Version version) { implementation_->pin_version(version); }
 
 Duration ReadRouter::get_unreachable_duration() const { return implementation_->get_unreachable_duration(); }
-
-void ReadRouter::release_pin(Version version, std::uint64_t holder_id) {
-  implementation_->release_pin(version, holder_id);
-}
 
 }  // namespace tillerkv

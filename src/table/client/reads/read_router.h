@@ -24,10 +24,8 @@ class ReadRouter {
   // its id is ignored. All of the reply is read at one version. Its errors are transaction_too_old, future_version,
   // overloaded and timeout.
   void read_rows(proto::ReadRequest request, Callback callback);
-  // Pins `version` on every table server, including those that become reachable within kPinRenewalInterval.
-  void pin_version(Version version, std::uint64_t holder_id = 0);
-  // See proto::PinRequest::Release. A table server that is not connected keeps the holder until the pin expires.
-  void release_pin(Version version, std::uint64_t holder_id = 0);
+  // Passes the pin to a few table servers, once one is connected. It reaches the others through the log.
+  void pin_version(Version version);
   // For how long some shard has had no connected replica; 0 if each has one.
   Duration get_unreachable_duration() const;
 

@@ -14,8 +14,6 @@ struct ReadRouterOptions {
   Duration min_hedge_delay = 6ms;
   // The preferred replica gets the reads until another one is expected to be faster by this much.
   Duration affinity_margin = 2ms;
-  // A table server that gets no reads: the one that owns the router.
-  std::string excluded_server;
   // Beyond either limit, a read fails with `overloaded`. The second also applies to the replies of unfinished reads.
   std::size_t max_pending_count = RowReader::kMaxPendingCount;
   std::size_t max_pending_bytes = RowReader::kMaxPendingBytes;

@@ -15,8 +15,6 @@ SplitRead::SplitRead(const RouteTable& routes, const proto::ReadRequest& request
       part.set_version(request.version());
       part.set_starts_transaction(request.starts_transaction());
       *part.mutable_known_point() = request.known_point();
-      // A digest covers the whole range, so it does not apply to a part.
-      if (request.has_copy_options()) part.mutable_copy_options();
     }
     return entry->second;
   };
@@ -48,7 +46,6 @@ bool SplitRead::add_reply(std::size_t part_index, proto::ReadReply& reply) {
 proto::ReadReply SplitRead::merge_replies() {
   proto::ReadReply merged;
   merged.set_version(replies_.front().version());
-  *merged.mutable_open_snapshot_versions() = replies_.front().open_snapshot_versions();
   std::vector<ByteReader> values;
   for (const proto::ReadReply& reply : replies_) {
     values.emplace_back(reply.values());

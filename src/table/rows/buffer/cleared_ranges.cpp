@@ -62,6 +62,14 @@ std::optional<KeyRange> ClearedRanges::find_range(std::string_view key, Version 
   return KeyRange{begin, fragment.end};
 }
 
+void ClearedRanges::visit_ranges(std::string_view begin, std::string_view end, ClearVisitor visit) const {
+  auto fragment = fragments_.upper_bound(begin);
+  if (fragment != fragments_.begin() && std::prev(fragment)->second.end > begin) --fragment;
+  for (; fragment != fragments_.end() && fragment->first < end; ++fragment) {
+    visit(fragment->first, fragment->second.end, fragment->second.version);
+  }
+}
+
 std::vector<KeyRange> ClearedRanges::list_ranges() const {
   std::vector<KeyRange> ranges;
   ranges.reserve(union_.size());

@@ -5,8 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/keys.h"
-#include "tillerkv/error.h"
+#include "table/rows/row_layer.h"
 
 namespace tillerkv {
 
@@ -23,6 +22,8 @@ class ClearedRanges {
   bool overlaps_range(std::string_view begin, std::string_view end) const;
   // Returns the fragment that contains `key`, if it was cleared at or below `version`.
   std::optional<KeyRange> find_range(std::string_view key, Version version) const;
+  // Visits the fragments that overlap [begin, end).
+  void visit_ranges(std::string_view begin, std::string_view end, ClearVisitor visit) const;
   // Returns the union of all ranges, in ascending order.
   std::vector<KeyRange> list_ranges() const;
   // The lowest version at which find_range returns a fragment; without any, the highest possible version.

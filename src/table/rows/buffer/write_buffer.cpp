@@ -217,6 +217,39 @@ std::unique_ptr<LayerCursor> WriteBuffer::create_cursor(const Scan& scan) const 
   return std::make_unique<Cursor>(*this, scan);
 }
 
+Result<void> WriteBuffer::visit_writes(const WriteScan& scan, WriteVisitor visit) const {
+  constexpr std::size_t kBatchSize = 256;
+  const PrefixedKey limit(scan.end);
+  std::vector<const KeyNode*> batch;
+  std::vector<const VersionNode*> writes;
+  for (std::string begin(scan.begin);; begin = get_successor_key(batch.back()->get_key())) {
+    batch.clear();
+    std::unique_lock lock(index_mutex_);
+    index_.visit_entries(PrefixedKey(begin), /*is_reverse=*/false, [&](const auto& entry) {
+      if (!PrefixedKeyOrder()(entry, limit)) return false;
+      batch.push_back(entry.node);
+      return batch.size() < kBatchSize;
+    });
+    lock.unlock();
+    for (const KeyNode* node : batch) {
+      for (const VersionNode* write = node->get_newest(); write != nullptr; write = write->older) {
+        // Of several writes at one version only the last is visible.
+        if (writes.empty() || write->version != writes.back()->version) writes.push_back(write);
+        if (write->version <= scan.base_version) break;
+      }
+      for (; !writes.empty(); writes.pop_back()) {
+        if (!visit(node->get_key(), writes.back()->get_row())) return {};
+      }
+    }
+    if (batch.size() < kBatchSize) return {};
+  }
+}
+
+void WriteBuffer::visit_cleared_ranges(const WriteScan& scan, ClearVisitor visit) const {
+  const std::lock_guard lock(index_mutex_);
+  cleared_ranges_.visit_ranges(scan.begin, scan.end, visit);
+}
+
 bool WriteBuffer::has_tombstone(std::string_view key, Version version) const {
   const KeyNode* node = find_node(HashedKey(key));
   const std::optional<RowVersion> row = node == nullptr ? std::nullopt : find_version(*node, version);

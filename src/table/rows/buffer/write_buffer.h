@@ -87,6 +87,8 @@ class WriteBuffer final : public RowLayer {
   // Returns the state of `key` at `version`, unless older layers alone determine it.
   std::optional<RowVersion> find_row(const HashedKey& key, Version version) const;
   std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
+  Result<void> visit_writes(const WriteScan& scan, WriteVisitor visit) const override;
+  void visit_cleared_ranges(const WriteScan& scan, ClearVisitor visit) const override;
   bool has_tombstone(std::string_view key, Version version) const override;
   std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override;
 

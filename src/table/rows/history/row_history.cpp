@@ -168,6 +168,18 @@ Result<void> RowHistory::append_layers(const rocksdb::Options& rows_options, con
   return make_error(ErrorCode::transaction_too_old, "no checkpoint is at or below version {}", scan.version);
 }
 
+Result<void> RowHistory::append_flush_layers(const rocksdb::Options& rows_options, const Scan& scan, Version version,
+                                             RowLayers& layers) const {
+  for (auto file = files_.rbegin(); file != files_.rend(); ++file) {
+    if (!(*file)->is_checkpoint()) {
+      RETURN_IF_ERROR((*file)->append_layers(rows_options, scan, layers));
+    } else if ((*file)->version <= version) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::transaction_too_old, "no checkpoint is at or below version {}", version);
+}
+
 std::optional<Version> RowHistory::get_oldest_version() const {
   if (files_.empty()) return std::nullopt;
   return files_.front()->version;

@@ -61,6 +61,9 @@ class RowHistory {
 
   // Appends the layers for `scan`, newest first. Requires: its version is at least get_oldest_version().
   Result<void> append_layers(const rocksdb::Options& rows_options, const Scan& scan, RowLayers& layers) const;
+  // Appends the layers of the flushes that may hold writes of `scan` above `version`, newest first.
+  Result<void> append_flush_layers(const rocksdb::Options& rows_options, const Scan& scan, Version version,
+                                   RowLayers& layers) const;
   // The version of the oldest checkpoint, or nullopt for an empty history.
   std::optional<Version> get_oldest_version() const;
   const Files& get_files() const { return files_; }

@@ -83,6 +83,16 @@ std::unique_ptr<LayerCursor> IngestedRows::create_cursor(const Scan& scan) const
   return std::make_unique<Cursor>(*this, scan);
 }
 
+Result<void> IngestedRows::visit_writes(const WriteScan& scan, WriteVisitor visit) const {
+  return version_ <= scan.base_version ? Result<void>() : RowLayer::visit_writes(scan, visit);
+}
+
+void IngestedRows::visit_cleared_ranges(const WriteScan& scan, ClearVisitor visit) const {
+  for (const KeyRange& range : ranges_) {
+    if (range.begin < scan.end && scan.begin < range.end) visit(range.begin, range.end, version_);
+  }
+}
+
 std::optional<KeyRange> IngestedRows::find_cleared_range(std::string_view key, Version version) const {
   const KeyRange* const range = version < version_ ? nullptr : find_range(key);
   return range == nullptr ? std::nullopt : std::optional(*range);

@@ -38,6 +38,8 @@ class IngestedRows final : public RowLayer {
   bool is_in_gap(std::string_view key) const;
 
   std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
+  Result<void> visit_writes(const WriteScan& scan, WriteVisitor visit) const override;
+  void visit_cleared_ranges(const WriteScan& scan, ClearVisitor visit) const override;
   std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override;
 
  private:

@@ -14,8 +14,14 @@ constexpr std::size_t kMaxCompactionErrorCount = 16;
 
 std::optional<Error> DamageDetector::get_damage() const {
   const std::lock_guard lock(mutex_);
+  if (file_damage_) return file_damage_;
   if (table_damage_) return table_damage_;
   return read_damage_ ? read_damage_ : compaction_damage_;
+}
+
+void DamageDetector::record_file_damage(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  file_damage_ = error;
 }
 
 void DamageDetector::record_table_damage(const Error& error) {

@@ -26,6 +26,8 @@ class DamageDetector {
   // Calls `read_rows` with the recorded request, if that is due.
   void recheck_read_damage(absl::FunctionRef<Result<void>(const proto::ReadRequest&)> read_rows);
 
+  // Records damage that stays until the store is reopened.
+  void record_file_damage(const Error& error);
   // Records that a restored table lacks blocks.
   void record_table_damage(const Error& error);
   // Calls `verify_tables`, if that is due.
@@ -45,6 +47,7 @@ class DamageDetector {
 
   const RowsDirectory& directory_;
   mutable std::mutex mutex_;
+  std::optional<Error> file_damage_;
   std::optional<Error> read_damage_;
   proto::ReadRequest failed_request_;
   Clock::time_point read_recheck_time_;

@@ -169,6 +169,31 @@ class VersionsLayer final : public RowLayer {
     return std::make_unique<VersionsCursor>(*file_, scan);
   }
 
+  Result<void> visit_writes(const WriteScan& scan, WriteVisitor visit) const override {
+    const std::unique_ptr<rocksdb::Iterator> iterator(file_->NewIterator({}));
+    std::string key;
+    encode_group_key(scan.begin, kNewestVersion, key);
+    std::string groups;
+    std::vector<RowVersion> rows;
+    for (iterator->Seek(key); iterator->Valid() && get_row_key(iterator->key()) < scan.end; groups.clear()) {
+      key = get_row_key(iterator->key());
+      for (bool has_base = false; iterator->Valid() && get_row_key(iterator->key()) == key; iterator->Next()) {
+        if (!has_base) groups += iterator->value().ToStringView();
+        has_base = get_oldest_version(iterator->key()) <= scan.base_version;
+      }
+      RETURN_IF_ERROR(convert_status(iterator->status()));
+      for (ByteReader reader(groups); !reader.is_at_end();) rows.push_back(read_version(reader));
+      for (; !rows.empty(); rows.pop_back()) {
+        if (!visit(key, rows.back())) return {};
+      }
+    }
+    return convert_status(iterator->status());
+  }
+
+  void visit_cleared_ranges(const WriteScan& scan, ClearVisitor visit) const override {
+    cleared_ranges_.visit_ranges(scan.begin, scan.end, visit);
+  }
+
   std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override {
     return cleared_ranges_.find_range(key, version);
   }

@@ -8,6 +8,7 @@
 
 #include "common/logging.h"
 #include "protocol/rows.h"
+#include "table/rows/history/change_collector.h"
 #include "table/rows/rocksdb/flush_replay.h"
 #include "table/rows/rocksdb/manifest_recovery.h"
 #include "table/rows/rocksdb/rocks_defects.h"
@@ -406,6 +407,16 @@ Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std:
     return std::string(read_optional_value(reader).value_or(""));
   };
   return scan_layers(layers, scan, limit, resolve_delta, budget, reply);
+}
+
+Result<RowChanges> RowDatabase::read_changes(const ReadView& view, const WriteScan& scan) const {
+  RowLayers layers;
+  const Scan newest_scan{.begin = scan.begin, .end = scan.end, .version = scan.last_version};
+  view.append_buffer_layers(newest_scan, layers);
+  if (scan.base_version < view.flushed->version) {
+    RETURN_IF_ERROR(view.flushed->history.append_flush_layers(rows_options_, newest_scan, scan.base_version, layers));
+  }
+  return collect_changes(layers, scan, kReadReplyBytes);
 }
 
 std::uint64_t RowDatabase::estimate_size(std::string_view begin, std::string_view end) const {

@@ -50,6 +50,7 @@ class RowDatabase {
   bool is_writable() const;
   const Compactor& get_compactor() const { return *compactor_; }
 
+  rocksdb::DB& get_tables() const { return *database_; }
   RowCache& get_cache() { return cached_rows_.get_cache(); }
   // Appends the optional value of `key` at `version` in all layers of `view` to `values`. `segment` is null, or
   // as the previous call for `view` left it: it often holds the next key too.
@@ -58,6 +59,8 @@ class RowDatabase {
   // Calls scan_layers with all layers of `view`.
   Result<void> scan_rows(const ReadView& view, const Scan& scan, std::uint32_t limit, ReadBudget& budget,
                          proto::RangeReply& reply);
+  // Calls collect_changes with the layers of `view`.
+  Result<RowChanges> read_changes(const ReadView& view, const WriteScan& scan) const;
 
   std::uint64_t estimate_size(std::string_view begin, std::string_view end) const;
   std::string find_split_key(const KeyRange& range) const;

@@ -71,18 +71,23 @@ Result<std::string> read_copy(const Table& table) {
   return make_error(ErrorCode::corruption, "{} has a wrong format version, checksum or size", path.string());
 }
 
+Result<std::string> read_tail(const Table& table, std::uint64_t offset) {
+  std::unique_ptr<rocksdb::RandomAccessFile> file;
+  RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewRandomAccessFile(get_table_path(table), &file, {})));
+  std::string buffer(table.size - offset, '\0');
+  rocksdb::Slice tail;
+  RETURN_IF_ERROR(convert_status(file->Read(offset, buffer.size(), &tail, buffer.data())));
+  if (tail.size() != buffer.size()) return make_error(ErrorCode::corruption, "table {} is truncated", table.name);
+  return tail.ToString();
+}
+
 Result<void> write_copy(const rocksdb::Options& options, const Table& table) {
   const Result<std::uint64_t> offset = find_tail_offset(options, table);
   RETURN_IF_ERROR(offset);
-  rocksdb::Env* const environment = rocksdb::Env::Default();
-  std::unique_ptr<rocksdb::RandomAccessFile> file;
-  RETURN_IF_ERROR(convert_status(environment->NewRandomAccessFile(get_table_path(table), &file, {})));
-  std::string buffer(table.size - *offset, '\0');
-  rocksdb::Slice tail;
-  RETURN_IF_ERROR(convert_status(file->Read(*offset, buffer.size(), &tail, buffer.data())));
-  if (tail.size() != buffer.size()) return make_error(ErrorCode::corruption, "table {} is truncated", table.name);
-  const std::string bytes = encode_header(tail.ToStringView()).append(tail.ToStringView());
-  return convert_status(rocksdb::WriteStringToFile(environment, bytes, get_copy_path(table)));
+  const Result<std::string> tail = read_tail(table, *offset);
+  RETURN_IF_ERROR(tail);
+  return convert_status(
+      rocksdb::WriteStringToFile(rocksdb::Env::Default(), encode_header(*tail) + *tail, get_copy_path(table)));
 }
 
 // Keeps the content of an existing file.
@@ -185,6 +190,13 @@ Result<void> restore_table_tails(rocksdb::Options options, const fs::path& direc
     if (!result && result.error().code == ErrorCode::out_of_space) space_result = result;
   }
   return space_result;
+}
+
+Result<void> restore_damaged_tail(const Table& table) {
+  if (!has_local_rows(table)) return {};
+  const Result<std::string> copy = read_copy(table);
+  RETURN_IF_ERROR(copy);
+  return read_tail(table, table.size - copy->size()).value_or("") == *copy ? Result<void>() : restore_tail(table);
 }
 
 Result<void> verify_restored_tables(rocksdb::DB& database) {

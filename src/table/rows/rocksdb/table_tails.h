@@ -22,6 +22,8 @@ class TailWriter {
 // Restores the tail of each table of the closed database in `directory` that needs it, and creates an empty file for
 // any other missing table. Blocks that are still missing fail their reads. Returns out_of_space if a tail does not fit.
 Result<void> restore_table_tails(rocksdb::Options options, const std::filesystem::path& directory);
+// Restores the tail of `table` if it differs from its copy. Fails if the table has local rows and no valid copy.
+Result<void> restore_damaged_tail(const rocksdb::LiveFileMetaData& table);
 // Reads each restored table of `database` that has not yet proved intact. Returns the first error.
 Result<void> verify_restored_tables(rocksdb::DB& database);
 

@@ -1,4 +1,4 @@
-#include "table/shard/repair_sources.h"
+#include "table/shard/repair/repair_sources.h"
 
 namespace tillerkv {
 namespace {
@@ -42,7 +42,7 @@ void RepairSources::connect_servers() {
 RepairSources::ReplicaCounts RepairSources::count_replicas(const proto::Topology& topology, int shard_index) const {
   const proto::Shard& shard = topology.shards(shard_index);
   const std::string& own_name = directory_.get_identity().name;
-  ReplicaCounts counts{.range = {shard.begin(), std::string(get_shard_end(topology, shard_index))}};
+  ReplicaCounts counts;
   counts.is_in_log = !is_log_trimmed_ && logged_index_ >= std::max(required_index_, topology.index()) &&
                      logged_ranges_.find_range(shard.begin(), get_shard_end(topology, shard_index));
   const std::uint64_t min_applied_index = std::max(required_index_, directory_.get_highest_base_index());
@@ -148,9 +148,9 @@ bool RepairSources::lacks_intact_replica() const {
          !check_shards([](const ReplicaCounts& counts) { return counts.intact_count > 0; });
 }
 
-bool RepairSources::can_copy_ranges(const AvailableRanges& ranges) const {
-  return check_shards(
-      [&](const ReplicaCounts& counts) { return counts.durable_count > 0 || !ranges.overlaps_range(counts.range); });
+bool RepairSources::can_replay_shards() {
+  read_log_topologies();
+  return check_shards(&ReplicaCounts::is_in_log);
 }
 
 bool RepairSources::can_delete_erased_rows() const { return check_shards(&ReplicaCounts::allows_deletion); }

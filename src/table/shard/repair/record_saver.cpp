@@ -1,4 +1,4 @@
-#include "table/shard/record_saver.h"
+#include "table/shard/repair/record_saver.h"
 
 #include "common/logging.h"
 #include "table/shard/available_ranges.h"

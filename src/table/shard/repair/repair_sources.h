@@ -31,14 +31,13 @@ class RepairSources {
   bool lacks_intact_replica() const;
   // True if each shard has an intact replica, and a second durable one unless it has only two replicas.
   bool can_delete_erased_rows() const;
-  // True if another replica is durable and current in each of this server's shards that overlaps `ranges`.
-  bool can_copy_ranges(const AvailableRanges& ranges) const;
+  // True once the log is known to hold all writes of each shard. Call it periodically, after connect_servers.
+  bool can_replay_shards();
 
  private:
   struct ReplicaCounts {
     bool allows_deletion() const { return intact_count > 0 && durable_count >= std::min(2, other_count); }
 
-    KeyRange range;
     int other_count = 0;
     int durable_count = 0;
     int intact_count = 0;

@@ -1,0 +1,128 @@
+#include "table/rows/history/change_collector.h"
+
+#include <ranges>
+
+namespace tillerkv {
+namespace {
+
+// Bounds the work for many small writes.
+constexpr std::size_t kBytesPerWrite = 16;
+
+using WritePosition = std::pair<std::string_view, Version>;
+
+struct Write {
+  WritePosition get_position() const { return {key, version}; }
+  std::size_t count_bytes() const { return key.size() + operand.size() + kBytesPerWrite; }
+
+  std::string key;
+  Version version;
+  MutationType type;
+  std::string operand;
+};
+
+// Keeps the first `max_bytes` of the writes, in the order of keys and then versions.
+class ChangeCollector {
+ public:
+  ChangeCollector(const WriteScan& scan, std::size_t max_bytes) : scan_(scan), max_bytes_(max_bytes) {}
+
+  // Takes the layers oldest first, which orders the writes of one version.
+  Result<void> add_layer(const RowLayer& layer) {
+    layer.visit_cleared_ranges(scan_, [&](std::string_view begin, std::string_view end, Version version) {
+      if (version > scan_.base_version && version <= scan_.last_version) {
+        writes_.push_back(
+            {std::string(std::max(begin, scan_.begin)), version, MutationType::clear_range, std::string(end)});
+      }
+    });
+    layer_bytes_ = 0;
+    previous_delta_.reset();
+    RETURN_IF_ERROR(layer.visit_writes(scan_, std::bind_front(&ChangeCollector::add_write, this)));
+    lower_limit();
+    return {};
+  }
+
+  RowChanges build_changes() {
+    RowChanges changes{.end = std::string(scan_.end), .last_version = scan_.last_version};
+    if (limit_ && limit_->first == scan_.begin) {
+      changes = {.end = get_successor_key(scan_.begin), .last_version = limit_->second - 1};
+    } else if (limit_) {
+      changes.end = limit_->first;
+    }
+    std::ranges::stable_sort(writes_, {}, &Write::version);
+    std::string mutation;
+    for (const Write& write : writes_) {
+      if (write.key >= changes.end) continue;
+      mutation.clear();
+      const bool is_range = write.type == MutationType::clear_range;
+      append_mutation(mutation,
+                      {write.type, write.key, is_range ? std::min(write.operand, changes.end) : write.operand});
+      append_varint(changes.entries, write.version);
+      append_string(changes.entries, mutation);
+    }
+    return changes;
+  }
+
+ private:
+  bool is_beyond_limit(const WritePosition& position) const { return limit_ && position >= WritePosition(*limit_); }
+
+  bool add_write(std::string_view key, const RowVersion& row) {
+    if (is_beyond_limit({key, row.version})) return false;
+    const std::uint64_t addend = track_delta(key, row);
+    if (row.version <= scan_.base_version || row.version > scan_.last_version) return true;
+    const MutationType type = row.delta ? MutationType::add : row.value ? MutationType::set : MutationType::clear;
+    Write& write = writes_.emplace_back(std::string(key), row.version, type);
+    if (row.delta) {
+      append_fixed64(write.operand, addend);
+    } else {
+      write.operand = row.value.value_or("");
+    }
+    // The last write of the layer must be one that lower_limit removes.
+    return std::exchange(layer_bytes_, layer_bytes_ + write.count_bytes()) <= max_bytes_;
+  }
+
+  // Returns what `row` adds to the preceding version. A delta is the sum of all adds since its first_version.
+  std::uint64_t track_delta(std::string_view key, const RowVersion& row) {
+    const std::optional<Delta> previous = std::exchange(previous_delta_, row.delta);
+    if (!row.delta) return 0;
+    const bool is_continued = previous && previous->first_version == row.delta->first_version && previous_key_ == key;
+    previous_key_ = key;
+    return row.delta->sum - (is_continued ? previous->sum : 0);
+  }
+
+  void lower_limit() {
+    std::size_t bytes = 0;
+    for (const Write& write : writes_) bytes += write.count_bytes();
+    if (bytes > max_bytes_) {
+      std::vector<const Write*> order(writes_.size());
+      std::ranges::transform(writes_, order.begin(), [](const Write& write) { return &write; });
+      std::ranges::sort(order, {}, &Write::get_position);
+      bytes = 0;
+      const auto excess = std::ranges::find_if(order, [&](const Write* write) {
+        return std::exchange(bytes, bytes + write->count_bytes()) > max_bytes_ &&
+               write->get_position() != order.front()->get_position();
+      });
+      if (excess != order.end() && !is_beyond_limit((*excess)->get_position())) {
+        limit_.emplace((*excess)->key, (*excess)->version);
+      }
+    }
+    std::erase_if(writes_, [this](const Write& write) { return is_beyond_limit(write.get_position()); });
+  }
+
+  const WriteScan& scan_;
+  const std::size_t max_bytes_;
+  std::vector<Write> writes_;
+  std::optional<std::pair<std::string, Version>> limit_;  // The first write that is omitted.
+  std::size_t layer_bytes_ = 0;
+  std::optional<Delta> previous_delta_;
+  std::string previous_key_;
+};
+
+}  // namespace
+
+Result<RowChanges> collect_changes(std::span<const RowLayer* const> layers, const WriteScan& scan,
+                                   std::size_t max_bytes) {
+  ChangeCollector collector(scan, max_bytes);
+  for (const RowLayer* layer : std::views::reverse(layers)) RETURN_IF_ERROR(collector.add_layer(*layer));
+  return collector.build_changes();
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,286 @@
+#include "table/shard/repair/range_transfer.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+#include "protocol/rows.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::CopyRequest;
+
+// The rows of a transfer end at either limit, which bounds their memory and the work that a failure wastes.
+constexpr std::uint64_t kMaxRowBytes = std::uint64_t{32} << 20;
+constexpr Duration kMaxRowsDuration = 4s;
+constexpr std::size_t kMaxLaterRecordBytes = std::size_t{256} << 20;
+constexpr std::uint64_t kBucketFanOut = std::uint64_t{1} << PageDigests::kBitsPerLevel;
+// Above every write, and never below the GC watermark.
+constexpr Version kLocalReadVersion = ~Version{0} - 1;
+
+}  // namespace
+
+RangeTransfer::RangeTransfer(Context context, KeyRange range, std::string merge_begin, History history)
+    : context_(std::move(context)),
+      range_(std::move(range)),
+      merge_begin_(std::move(merge_begin)),
+      history_(history),
+      next_key_(range_.begin) {}
+
+void RangeTransfer::start_step() {
+  CHECK(std::exchange(state_, State::busy) == State::ready);
+  if (phase_ == Phase::rows) return send_request(create_request(Request::ROWS), &RangeTransfer::handle_rows);
+  if (phase_ == Phase::changes) return request_changes();
+  context_.worker.post_work([range = range_](RowStore& store) { return read_page(store, range, kLocalReadVersion); },
+                            bind_weakly(this, &RangeTransfer::handle_local_page));
+}
+
+void RangeTransfer::keep_records(std::span<const LogRecordPtr> records) {
+  if (phase_ != Phase::changes || (state_ != State::busy && next_key_version_ == base_version_)) return;
+  for (const LogRecordPtr& record : records) later_record_bytes_ += record->get_bytes().size();
+  if (later_record_bytes_ <= kMaxLaterRecordBytes) {
+    later_records_.insert(later_records_.end(), records.begin(), records.end());
+  }
+}
+
+void RangeTransfer::handle_local_page(Result<RowPage>& page) {
+  if (!page) return fail_transfer(page.error());
+  sources_ = context_.peers.list_sources(range_.begin);
+  if (sources_.empty()) return fail_transfer(format_error(ErrorCode::unavailable, "the shard has no other replica"));
+  range_ = page->range;
+  is_distrusted_ = context_.writer.get_layout().distrusted.overlaps_range(range_);
+  if (!page->rows.empty() || is_distrusted_)
+    local_page_ = std::make_unique<PageDigests>(std::move(*page), digest_seed_);
+  request_version(0);
+}
+
+void RangeTransfer::request_version(std::size_t source_index) {
+  const Version applied_version = context_.writer.get_position().point.version;
+  Request request = create_request(Request::VERSION);
+  request.set_version(history_ == History::none ? applied_version : context_.writer.get_min_copy_version(range_));
+  if (local_page_ && history_ == History::replica) request.set_last_version(applied_version);
+  context_.peers.send_request(sources_[source_index], std::move(request),
+                              bind_weakly(this, &RangeTransfer::handle_version, source_index));
+}
+
+// Selects the first source that has all versions, or else the one with the most.
+void RangeTransfer::handle_version(std::size_t source_index, Result<proto::CopyReply>& reply) {
+  if (reply && (!offer_ || !reply->lacks_history() || reply->version() < offer_->version())) {
+    offer_ = *reply;
+    std::swap(sources_.front(), sources_[source_index]);
+  }
+  if ((!offer_ || offer_->lacks_history()) && source_index + 1 < sources_.size()) {
+    return request_version(source_index + 1);
+  }
+  if (!offer_) return fail_transfer(reply.error());
+  if (offer_->lacks_history()) count_probe("copy_without_history");
+  range_.end = offer_->end();
+  base_version_ = next_key_version_ =
+      context_.state.retention.hold_version(offer_->version(), context_.loop.get_time());
+  phase_ = Phase::rows;
+  if (!local_page_) return send_request(create_request(Request::ROWS), &RangeTransfer::handle_rows);
+  Request request = create_request(Request::DIGESTS);
+  request.add_buckets(0);
+  send_request(std::move(request), &RangeTransfer::handle_digests);
+}
+
+Result<void> RangeTransfer::handle_rows(proto::CopyReply& reply) {
+  RETURN_IF_ERROR(count_rows(reply));
+  if (!file_rows_.empty() || (row_bytes_ == 0 && reply.rows().size() >= context_.options.min_copy_file_bytes)) {
+    if (file_rows_.empty() && reply.rows().size() >= kReadReplyBytes)
+      file_rows_.reserve(kMaxRowBytes + 3 * kReadReplyBytes);
+    file_rows_ += reply.rows();
+  } else {
+    std::string mutations;
+    append_row_mutations(mutations, reply.rows());
+    RETURN_IF_ERROR(
+        check_write(context_.writer.write_missing_rows({next_key_, reply.end()}, {{base_version_, mutations}})));
+  }
+  next_key_ = reply.end();
+  row_bytes_ += reply.rows().size();
+  if (next_key_ < range_.end && row_bytes_ < kMaxRowBytes &&
+      context_.loop.get_time() < start_time_ + kMaxRowsDuration) {
+    end_step(State::ready);
+    return {};
+  }
+  range_.end = std::exchange(next_key_, range_.begin);
+  if (file_rows_.empty()) {
+    request_changes();
+    return {};
+  }
+  const std::string name = fmt::format("{}{:016x}", kCopyFilePrefix, context_.loop.draw_random());
+  context_.worker.post_work(
+      [name, rows = std::move(file_rows_)](RowStore& store) { return store.get_staged_files().write_file(name, rows); },
+      bind_weakly(this, &RangeTransfer::handle_file, name));
+  return {};
+}
+
+void RangeTransfer::handle_file(const std::string& name, Result<void>& result) {
+  if (result) result = check_base_version();
+  if (result) {
+    result = context_.writer.ingest_missing_rows(range_, base_version_, name);
+    // Only the new file was read, so the store is not known to be damaged.
+    if (!result && result.error().code == ErrorCode::corruption) result.error().code = ErrorCode::io_error;
+    result = check_write(result);
+  }
+  context_.worker.post_work([name](RowStore& store) { return store.get_staged_files().remove_file(name); },
+                            [](const Result<void>& /*result*/) {});
+  result ? request_changes() : fail_transfer(result.error());
+}
+
+Result<void> RangeTransfer::handle_digests(proto::CopyReply& reply) {
+  truncate_local_page(reply.end());
+  Request request = create_request(Request::DIFFERENCE);
+  request.set_level(request_.level());
+  for (int index = 0; index < request_.buckets_size(); ++index) {
+    const std::uint64_t bucket = request_.buckets(index);
+    if (local_page_->compute_digest(request.level(), bucket) != reply.digests(index)) request.add_buckets(bucket);
+  }
+  if (request.buckets().empty() || !is_safeguard_enabled("copy_differing_rows")) {
+    count_probe("copy_page_equal");
+    return write_difference("");
+  }
+  const std::vector<std::uint64_t> digests = local_page_->list_row_digests(request.level(), request.buckets());
+  if (digests.size() <= kBucketFanOut * request.buckets().size() || request.level() == PageDigests::kMaxLevel) {
+    request.mutable_row_digests()->Add(digests.begin(), digests.end());
+    send_request(std::move(request), &RangeTransfer::handle_difference);
+    return {};
+  }
+  Request next_level = create_request(Request::DIGESTS);
+  next_level.set_level(request.level() + 1);
+  for (const std::uint64_t bucket : request.buckets()) {
+    for (std::uint64_t child = 0; child < kBucketFanOut; ++child)
+      next_level.add_buckets(bucket * kBucketFanOut + child);
+  }
+  send_request(std::move(next_level), &RangeTransfer::handle_digests);
+  return {};
+}
+
+Result<void> RangeTransfer::handle_difference(proto::CopyReply& reply) {
+  count_probe("copy_page_different");
+  RETURN_IF_ERROR(count_rows(reply));
+  truncate_local_page(reply.end());
+  return write_difference(local_page_->build_mutations(reply));
+}
+
+Result<void> RangeTransfer::write_difference(const std::string& difference) {
+  std::string mutations;
+  if (is_distrusted_) {
+    append_mutation(mutations, {MutationType::clear_range, range_.begin, range_.end});
+    append_row_mutations(mutations, local_page_->get_page().rows);
+  }
+  mutations += difference;
+  RETURN_IF_ERROR(check_write(context_.writer.write_missing_rows(range_, {{base_version_, mutations}})));
+  request_changes();
+  return {};
+}
+
+void RangeTransfer::request_changes() {
+  phase_ = Phase::changes;
+  Request request = create_request(Request::CHANGES);
+  request.set_version(next_key_version_);
+  request.set_last_version(context_.writer.get_position().point.version);
+  if (next_key_version_ != base_version_) {
+    request.set_end(get_successor_key(next_key_));
+    request.set_last_version(request_.last_version());
+  }
+  send_request(std::move(request), &RangeTransfer::handle_changes);
+}
+
+Result<void> RangeTransfer::handle_changes(proto::CopyReply& reply) {
+  const KeyRange range{next_key_, reply.end()};
+  const bool is_complete = reply.version() == request_.last_version();
+  if (!is_complete && (range.end != get_successor_key(range.begin) || reply.version() <= next_key_version_ ||
+                       reply.version() > request_.last_version())) {
+    return make_error(ErrorCode::protocol_error, "the changes end at version {}", reply.version());
+  }
+  if (later_record_bytes_ > kMaxLaterRecordBytes) {
+    return make_error(ErrorCode::overloaded, "{} bytes of log were applied during one request", later_record_bytes_);
+  }
+  auto changes = parse_changes(reply.changes(), range, next_key_version_, reply.version());
+  RETURN_IF_ERROR(changes);
+  step_bytes_ += reply.changes().size();
+  if (is_complete) {
+    count_probe(later_records_.empty() ? "copy_installed" : "copy_installed_with_replay");
+    RETURN_IF_ERROR(check_write(
+        context_.writer.install_range({range, base_version_, std::move(*changes), later_records_, merge_begin_})));
+    next_key_ = range.end;
+    later_records_.clear();
+    later_record_bytes_ = 0;
+  } else {
+    count_probe("copy_of_key_continued");
+    RETURN_IF_ERROR(check_write(context_.writer.write_missing_rows(range, std::move(*changes))));
+  }
+  next_key_version_ = is_complete ? base_version_ : reply.version();
+  end_step(next_key_ == range_.end ? State::complete : State::ready);
+  return {};
+}
+
+Request RangeTransfer::create_request(Request::Kind kind) const {
+  Request request;
+  request.set_kind(kind);
+  request.set_begin(next_key_);
+  request.set_end(range_.end);
+  request.set_version(base_version_);
+  // The leader would take a long wait for the row limit for a stalled copy.
+  request.set_row_limit(context_.options.copy_rows_per_second);
+  request.set_digest_seed(digest_seed_);
+  return request;
+}
+
+void RangeTransfer::send_request(Request request, ReplyHandler handler) {
+  if (const Result<void> result = check_base_version(); !result) return fail_transfer(result.error());
+  context_.state.retention.hold_version(base_version_, context_.loop.get_time());
+  request_ = std::move(request);
+  request_.set_held_version(base_version_);
+  context_.peers.send_to_any(sources_, request_, bind_weakly(this, &RangeTransfer::dispatch_reply, handler));
+}
+
+void RangeTransfer::dispatch_reply(ReplyHandler handler, Result<proto::CopyReply>& reply) {
+  Result<void> result = reply ? check_base_version() : std::unexpected(reply.error());
+  if (result) result = (this->*handler)(*reply);
+  if (!result) fail_transfer(result.error());
+}
+
+void RangeTransfer::truncate_local_page(const std::string& end) {
+  range_.end = end;
+  if (end == local_page_->get_page().range.end) return;
+  RowPage page = local_page_->get_page();
+  page.truncate_range(end);
+  local_page_ = std::make_unique<PageDigests>(std::move(page), digest_seed_);
+}
+
+Result<void> RangeTransfer::count_rows(const proto::CopyReply& reply) {
+  const Result<std::uint32_t> row_count = validate_rows(reply.rows(), {next_key_, reply.end()});
+  RETURN_IF_ERROR(row_count);
+  step_row_count_ += *row_count;
+  step_bytes_ += reply.rows().size();
+  return {};
+}
+
+Result<void> RangeTransfer::check_base_version() const {
+  const ShardWriter& writer = context_.writer;
+  const KeyRange remaining{phase_ == Phase::changes ? next_key_ : range_.begin, range_.end};
+  if (writer.get_oldest_version() <= base_version_ && base_version_ <= writer.get_position().point.version &&
+      writer.get_min_copy_version(remaining) <= next_key_version_) {
+    return {};
+  }
+  return make_error(ErrorCode::transaction_too_old, "the store does not accept rows of version {}", base_version_);
+}
+
+Result<void> RangeTransfer::check_write(Result<void> result) const {
+  if (!result) context_.handle_write_error(result.error());
+  return result;
+}
+
+void RangeTransfer::end_step(State state) {
+  state_ = state;
+  context_.handle_step_end(*this, std::exchange(step_bytes_, 0), std::exchange(step_row_count_, 0));
+}
+
+void RangeTransfer::fail_transfer(const Error& error) {
+  count_probe("copy_abandoned");
+  failure_ = error;
+  end_step(State::failed);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,99 @@
+#pragma once
+
+#include "table/shard/repair/peer_client.h"
+#include "table/shard/repair/row_page.h"
+#include "table/shard/repair/store_worker.h"
+#include "table/shard/shard_writer.h"
+
+namespace tillerkv {
+
+// Starts the name of each staged file that a copy writes.
+inline constexpr std::string_view kCopyFilePrefix = "copy-";
+
+// Makes a prefix of one missing range available. It obtains the rows at a base version, then the changes through the
+// applied version, and adds the log records that were applied meanwhile. Where the store holds outdated rows, it
+// compares digests and obtains only the rows that differ. Runs on the apply loop; see docs/repair.md.
+class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
+ public:
+  struct Context {
+    EventLoop& loop;
+    ShardState& state;
+    PeerClient& peers;
+    StoreWorker& worker;
+    ShardWriter& writer;
+    const ShardOptions& options;
+    // Called at the end of each step, with what it has received.
+    std::function<void(RangeTransfer&, std::size_t bytes, std::uint32_t row_count)> handle_step_end;
+    std::function<void(const Error&)> handle_write_error;
+  };
+  enum class State { ready, busy, complete, failed };
+
+  // Which versions before the applied one are copied. A few outdated rows can have a history of any size, which the
+  // other replicas keep, so with `replica` only pins extend a comparison into the past.
+  enum class History { all, replica, none };
+
+  // The result joins the available keys from `merge_begin` on.
+  RangeTransfer(Context context, KeyRange range, std::string merge_begin, History history);
+
+  State get_state() const { return state_; }
+  // Requires: State::failed.
+  const Error& get_failure() const { return failure_; }
+  // It shrinks to the prefix that the transfer covers.
+  const KeyRange& get_range() const { return range_; }
+  // Receives about one page. Requires: State::ready.
+  void start_step();
+  // Must follow each ShardWriter::apply_records.
+  void keep_records(std::span<const LogRecordPtr> records);
+
+ private:
+  enum class Phase { start, rows, changes };
+  using ReplyHandler = Result<void> (RangeTransfer::*)(proto::CopyReply&);
+
+  void handle_local_page(Result<RowPage>& page);
+  void request_version(std::size_t source_index);
+  void handle_version(std::size_t source_index, Result<proto::CopyReply>& reply);
+  Result<void> handle_rows(proto::CopyReply& reply);
+  void handle_file(const std::string& name, Result<void>& result);
+  Result<void> handle_digests(proto::CopyReply& reply);
+  Result<void> handle_difference(proto::CopyReply& reply);
+  Result<void> write_difference(const std::string& difference);
+  void request_changes();
+  Result<void> handle_changes(proto::CopyReply& reply);
+
+  proto::CopyRequest create_request(proto::CopyRequest::Kind kind) const;
+  void send_request(proto::CopyRequest request, ReplyHandler handler);
+  void dispatch_reply(ReplyHandler handler, Result<proto::CopyReply>& reply);
+  void truncate_local_page(const std::string& end);
+  Result<void> count_rows(const proto::CopyReply& reply);
+  // Fails if the store can no longer accept the versions of this transfer.
+  Result<void> check_base_version() const;
+  Result<void> check_write(Result<void> result) const;
+  void end_step(State state);
+  void fail_transfer(const Error& error);
+
+  Context context_;
+  KeyRange range_;
+  const std::string merge_begin_;
+  const History history_;
+  const Instant start_time_ = context_.loop.get_time();
+  const std::uint64_t digest_seed_ = context_.loop.draw_random();
+  State state_ = State::ready;
+  Error failure_;
+  Phase phase_ = Phase::start;
+  std::vector<std::string> sources_;
+  proto::CopyRequest request_;               // The last one.
+  std::optional<proto::CopyReply> offer_;    // The best reply to the VERSION requests.
+  std::unique_ptr<PageDigests> local_page_;  // Null unless the range has outdated rows.
+  bool is_distrusted_ = false;
+  Version base_version_ = 0;
+  std::string next_key_;          // Of the current phase.
+  Version next_key_version_ = 0;  // The writes to next_key_ through this version are stored.
+  std::uint64_t row_bytes_ = 0;   // Of Phase::rows.
+  std::string file_rows_;         // Received, and not yet written.
+  std::size_t step_bytes_ = 0;
+  std::uint32_t step_row_count_ = 0;
+  std::vector<LogRecordPtr> later_records_;  // Applied since the first CHANGES request for next_key_.
+  std::size_t later_record_bytes_ = 0;
+};
+
+}  // namespace tillerkv

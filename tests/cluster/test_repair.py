@@ -1,0 +1,90 @@
+"""Scrubs and repairs copy only what was lost."""
+
+import json
+import os
+import signal
+from pathlib import Path
+
+from cluster_harness import MEBIBYTE, create_value
+from local_cluster import wait_until
+
+ROW_BYTES = 1000
+
+
+def write_rows(cluster, indexes, size=ROW_BYTES):
+    keys = [b"cold/%06d" % index for index in indexes]
+    cluster.database.run(lambda transaction: [transaction.set(key, create_value(key, size)) for key in keys])
+    cluster.value_sizes |= dict.fromkeys(keys, size)
+
+
+def load_rows(cluster):
+    for first_index in range(0, 20_000, 2000):
+        write_rows(cluster, range(first_index, first_index + 2000))
+    cluster.wait_for_flush(cluster.tables[0])
+
+
+def run_scrub(cluster, *arguments, exit_code=0):
+    result = cluster.run_command("scrub", *arguments)
+    assert result.returncode == exit_code, result.stdout + result.stderr
+    return json.loads(result.stdout)
+
+
+def flip_value_bit(table, key):
+    """Returns whether a table file held the value of `key`."""
+    is_flipped = False
+    for path in Path(table.data_dir, "rows/newest").glob("*.sst"):
+        with path.open("r+b") as file:
+            content = file.read()
+            if (offset := content.find(create_value(key, ROW_BYTES))) >= 0:
+                os.pwrite(file.fileno(), bytes([content[offset] ^ 1]), offset)
+                is_flipped = True
+    return is_flipped
+
+
+def test_scrub_repairs_flipped_bit_in_unread_row(cluster):
+    load_rows(cluster)
+    table = cluster.tables[0]
+    report = run_scrub(cluster, "--prefix", "cold/001")
+    assert report["compared_bytes"] // ROW_BYTES in range(3000, 3100)
+    table.send_signal(signal.SIGSTOP)
+    assert flip_value_bit(table, b"cold/007000")
+    table.send_signal(signal.SIGCONT)
+    # A compaction may find the damage first.
+    assert run_scrub(cluster)["divergent_range_count"] == 0
+    assert 0 < cluster.get_table_status(table)["copied_bytes"] < 20 * ROW_BYTES
+    assert run_scrub(cluster)["damaged_file_count"] == 0
+    cluster.check_replica_rows(table)
+
+
+def test_server_behind_trimmed_log_copies_only_changed_rows(cluster):
+    load_rows(cluster)
+    table = cluster.tables[0]
+    table.stop_process()
+    rows_path = Path(table.data_dir, "rows")
+    old_path = rows_path.rename(cluster.directory / "old-rows")
+    table.start_if_stopped()
+    cluster.wait_for_replicas()
+    write_rows(cluster, range(0, 20_000, 100), size=ROW_BYTES + 1)
+    changed_index = max(entry["last_index"] for entry in cluster.get_status()["tables"])
+
+    def overwrite_row_and_check_log():
+        cluster.database.run(lambda transaction: transaction.set(b"hot", bytes(MEBIBYTE)))
+        return all(entry["base_index"] > changed_index for entry in cluster.get_status()["tables"])
+
+    wait_until(overwrite_row_and_check_log, "the trimming of the log")
+    table.stop_process()
+    rows_path.rename(cluster.directory / "new-rows")
+    old_path.rename(rows_path)
+    table.start_if_stopped()
+    wait_until(lambda: cluster.get_table_status(table).get("copied_bytes"), "the start of the catch-up")
+    cluster.wait_for_replicas()
+    # The old rows may lack the 10 MiB of wait_for_flush.
+    assert cluster.get_table_status(table)["copied_bytes"] < 12 * MEBIBYTE
+    cluster.check_replica_rows(table)
+
+
+def test_scrub_names_stopped_server(cluster):
+    cluster.write_row()
+    cluster.tables[1].stop_process()
+    report = run_scrub(cluster, exit_code=4)
+    assert not report["is_complete"] and list(report["errors"]) == [cluster.tables[1].get_option("--name")]

@@ -1,0 +1,126 @@
+// One flipped bit anywhere in a table costs only the rows of its block.
+#include <fstream>
+#include <random>
+
+#include "tests/unit/rows/row_store_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kRowCount = 20'000;
+// The footer, the properties and the top-level indexes of these tables.
+constexpr std::uint64_t kMetadataBytes = 1500;
+const KeyRange kAllKeys{"", std::string(kKeySpaceEnd)};
+
+class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterface<int> {
+ protected:
+  // Each flush has an interleaved part of the keys. With enough flushes, they are compacted.
+  void write_tables(int flush_count) {
+    reopen_store();
+    for (int flush = 0; flush < flush_count; ++flush) {
+      std::string mutations;
+      for (int index = flush; index < kRowCount; index += flush_count) {
+        append_mutation(mutations, {MutationType::set, fmt::format("key/{:06}", index), std::string(100, 'v')});
+      }
+      write_version(++version_, mutations);
+      require_success(store_->flush_writes());
+    }
+    ASSERT_TRUE(wait_until([&] { return std::ssize(store_->list_files(kAllKeys)) <= std::max(1, flush_count / 2); }));
+    rows_ = scan_range(*store_, kAllKeys, version_).rows;
+    file_ = std::ranges::max(store_->list_files(kAllKeys), {}, &RowFile::bytes);
+    store_.reset();
+    fs::copy(options_.directory, directory_ + "/image", fs::copy_options::recursive);
+  }
+
+  void flip_bits(std::uint64_t offset, std::size_t byte_count) const {
+    std::fstream file(options_.directory + "/newest" + file_.name, std::ios::in | std::ios::out | std::ios::binary);
+    std::string bytes(byte_count, '\0');
+    file.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes));
+    for (char& byte : bytes) byte ^= 1;
+    file.seekp(static_cast<std::streamoff>(offset)) << bytes;
+  }
+
+  // Repairs the store as its owner does, and returns the number of rows that this needs.
+  int damage_and_repair(std::uint64_t offset, std::size_t byte_count = 1) {
+    SCOPED_TRACE(fmt::format("offset {} of {}", offset, file_.bytes));
+    store_.reset();
+    fs::remove_all(options_.directory);
+    fs::copy(directory_ + "/image", options_.directory, fs::copy_options::recursive);
+    const bool is_open_during_damage = offset % 2 == 0;
+    if (is_open_during_damage) reopen_store();
+    flip_bits(offset, byte_count);
+    if (!is_open_during_damage) reopen_store();
+    int row_count = 0;
+    // The open may have restored a tail.
+    if (!store_->verify_file(file_.name)) {
+      const Result<FileDamage> damage = store_->locate_damage();
+      require_success(damage);
+      require_success(store_->remove_damage(*damage));
+      reopen_store();
+      std::string mutations;
+      for (const KeyRange& range : damage->ranges) {
+        append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+        for (const auto& [key, value] : rows_) {
+          if (key < range.begin || key >= range.end) continue;
+          read_value(*store_, key, version_);
+          append_mutation(mutations, {MutationType::set, key, value});
+          ++row_count;
+        }
+        store_->find_split_key(range);
+      }
+      write_version(version_, mutations);
+      require_success(store_->flush_writes());
+    }
+    require_success(store_->verify_file(file_.name));
+    EXPECT_TRUE(scan_range(*store_, kAllKeys, version_).rows == rows_);
+    EXPECT_EQ(scan_range(*store_, kAllKeys, version_, /*is_reverse=*/true).rows.size(), rows_.size());
+    for (int index = 0; index < kRowCount; index += 37) {
+      EXPECT_EQ(read_value(*store_, rows_[index].first, version_), rows_[index].second);
+    }
+    EXPECT_FALSE(store_->get_damage());
+    return row_count;
+  }
+
+  Version version_ = 0;
+  Rows rows_;
+  RowFile file_;
+};
+
+TEST_P(DamagedBlocksTest, ConfinesDamageOfDataBlock) {
+  options_.cache_bytes = 8000;
+  write_tables(GetParam());
+  std::mt19937 random(1);
+  EXPECT_LT(damage_and_repair(0), 400);
+  for (int count = 0; count < 8; ++count) {
+    const int row_count = damage_and_repair(random() % (file_.bytes * 9 / 10));
+    EXPECT_GT(row_count, 0);
+    EXPECT_LT(row_count, 400);
+  }
+  EXPECT_LT(damage_and_repair(file_.bytes / 2, 100'000), 1500);
+}
+
+TEST_P(DamagedBlocksTest, ConfinesDamageOfFilterOrIndex) {
+  options_.cache_bytes = 8000;
+  write_tables(GetParam());
+  for (std::uint64_t offset = file_.bytes * 98 / 100; offset < file_.bytes - kMetadataBytes; offset += 2501) {
+    EXPECT_LT(damage_and_repair(offset), kRowCount);
+  }
+}
+
+TEST_P(DamagedBlocksTest, CompactsTableWithEmptiedBlock) {
+  write_tables(GetParam());
+  ASSERT_GT(damage_and_repair(file_.bytes / 2), 0);
+  // The deletion makes a full compaction due.
+  write_version(++version_, pack_mutations({{MutationType::clear_range, "", "key/008000"}}));
+  require_success(store_->flush_writes());
+  EXPECT_TRUE(
+      wait_until([&] { return std::ranges::count(store_->list_files(kAllKeys), file_.name, &RowFile::name) == 0; }));
+  EXPECT_EQ(scan_range(*store_, kAllKeys, version_).rows.size(), kRowCount - 8000);
+}
+
+INSTANTIATE_TEST_SUITE_P(FlushCounts, DamagedBlocksTest, testing::Values(1, 8));
+
+}  // namespace
+}  // namespace tillerkv

@@ -1,0 +1,243 @@
+// Scrubs, repairs of damaged ranges, and catch-up by digest.
+#include <gmock/gmock.h>
+
+#include "tests/unit/shard/shard_cluster.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kRowCount = 900;
+constexpr std::size_t kRowBytes = 26;
+
+class RangeRepairTest : public testing::TestWithParam<int> {
+ protected:
+  explicit RangeRepairTest(const ShardOptions& options = get_test_options(), std::uint64_t seed = 1)
+      : cluster({{"", "abc"}, {"k500", "abc"}}, options, seed) {
+    cluster.commit_rows(kRowCount, std::string(20, 'v'));
+    trim_log();
+  }
+
+  void trim_log() {
+    cluster.scheduler.run_for(2s);
+    cluster.log.trim_through(cluster.log.get_point().index);
+  }
+
+  void restart_server(char name, const std::function<void(MemoryRowState&)>& change_disk = {}) {
+    cluster.stop_server(name);
+    if (change_disk) change_disk(cluster.get_server(name).disk);
+    cluster.start_server(name);
+  }
+
+  // Changes a row without a checksum failure.
+  void falsify_row(char name, const std::string& key, const std::optional<std::string>& value) {
+    restart_server(name, [&](MemoryRowState& disk) { disk.rows[key] = {{1, value}}; });
+    ASSERT_TRUE(cluster.wait_until_durable(name));
+  }
+
+  proto::ScrubReport scrub_server(char name, const KeyRange& range = {"", std::string(kKeySpaceEnd)}) {
+    proto::Message request;
+    request.mutable_scrub_request()->set_begin(range.begin);
+    request.mutable_scrub_request()->set_end(range.end);
+    std::optional<proto::ScrubReport> report;
+    Link link(cluster.node.loop, {}, ShardCluster::get_address(name), Service::repair, 1s,
+              {.handle_open = [&] { link.send_message(request); },
+               .handle_message =
+                   [&](proto::Message& message) {
+                     report = message.scrub_report();
+                     return Result<void>();
+                   }});
+    for (int second = 0; second < 120 && !report; ++second) cluster.scheduler.run_for(1s);
+    cluster.scheduler.run_for(1s);
+    return report.value();
+  }
+
+  // The cluster compares each reply with its model.
+  void expect_intact_replicas(int row_count = kRowCount) {
+    for (const char name : {'a', 'b', 'c'}) {
+      ASSERT_TRUE(cluster.wait_until_durable(name));
+      EXPECT_EQ(cluster.scan_server(name), row_count) << name;
+    }
+  }
+
+  const proto::ShardStatus& get_status(char name) { return cluster.get_server(name).status; }
+  std::vector<KeyRange>& get_damage(char name) { return cluster.get_server(name).disk.damaged_ranges; }
+
+  ShardCluster cluster;
+};
+
+TEST_F(RangeRepairTest, ScrubOfEqualReplicasCopiesNothing) {
+  const proto::ScrubReport report = scrub_server('a');
+  EXPECT_FALSE(report.has_error());
+  EXPECT_EQ(report.counts().compared_bytes(), kRowCount * kRowBytes);
+  EXPECT_EQ(get_status('a').copied_bytes(), 0);
+  EXPECT_EQ(scrub_server('a', {"k490", "k510"}).counts().compared_bytes(), 20 * kRowBytes);
+}
+
+TEST_F(RangeRepairTest, ScrubRepairsOnlyDamagedRange) {
+  get_damage('a') = {{"k498", "k503"}};
+  const proto::ScrubReport report = scrub_server('a');
+  EXPECT_EQ(report.error().message(), "");
+  EXPECT_EQ(report.counts().damaged_file_count(), 1);
+  EXPECT_EQ(get_status('a').copied_bytes(), 5 * kRowBytes);
+  EXPECT_EQ(get_status('a').scrub_counts().damaged_file_count(), 1);
+  expect_intact_replicas();
+}
+
+TEST_F(RangeRepairTest, ReadStartsRepairThatKeepsHistoryOfOtherKeys) {
+  const Version version = cluster.commit_rows(1, "new") - 1;
+  get_damage('a') = {{"k100", "k103"}};
+  EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k101"}))), ErrorCode::unavailable);
+  cluster.scheduler.run_for(5s);
+  expect_intact_replicas();
+  EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000", "k103"}, version)).has_error());
+  EXPECT_FALSE(cluster.read_routed(request_keys({"k000", "k101"}, version)).has_error());
+}
+
+TEST_F(RangeRepairTest, RepairsOverlappingDamageOfAllReplicas) {
+  get_damage('a') = {{"k100", "k120"}};
+  get_damage('b') = {{"k110", "k130"}};
+  get_damage('c') = {{"k100", "k110"}, {"k120", "k130"}};
+  for (const char name : {'a', 'b', 'c'}) cluster.read_direct(name, request_keys({"k105", "k115"}));
+  cluster.run_commits(5s);
+  expect_intact_replicas();
+}
+
+TEST_F(RangeRepairTest, KeepsDamagedRowsThatNoOtherReplicaHolds) {
+  for (const char name : {'a', 'b', 'c'}) get_damage(name) = {{"k100", "k103"}};
+  for (const char name : {'a', 'b', 'c'}) {
+    EXPECT_EQ(decode_error(scrub_server(name).error()).code, ErrorCode::corruption);
+    EXPECT_TRUE(cluster.get_server(name).disk.rows.contains("k101"));
+  }
+  EXPECT_FALSE(cluster.read_routed(request_keys({"k103"})).has_error());
+}
+
+TEST_F(RangeRepairTest, WaitsForSourceInsteadOfErasingStore) {
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  get_damage('a') = {{"k100", "k103"}};
+  EXPECT_TRUE(scrub_server('a').has_error());
+  for (const char name : {'b', 'c'}) cluster.start_server(name);
+  cluster.scheduler.run_for(10s);
+  expect_intact_replicas();
+  EXPECT_EQ(get_status('a').copied_bytes(), 3 * kRowBytes);
+}
+
+TEST_F(RangeRepairTest, TwoAgreeingReplicasRepairThird) {
+  falsify_row('a', "k100", "wrong");
+  falsify_row('a', "k300", std::nullopt);
+  falsify_row('a', "k700+", "extra");
+  EXPECT_EQ(scrub_server('b').counts().compared_bytes(), kRowCount * kRowBytes);
+  EXPECT_EQ(scrub_server('a').counts().divergent_range_count(), 3);
+  EXPECT_EQ(get_status('a').copied_bytes(), 2 * kRowBytes);
+  expect_intact_replicas();
+}
+
+TEST_F(RangeRepairTest, OverwritesNothingWithoutAgreeingPair) {
+  falsify_row('a', "k100", "wrong");
+  cluster.stop_server('b');
+  EXPECT_EQ(scrub_server('c').counts().disputed_range_count(), 1);
+  falsify_row('b', "k100", "different");
+  for (const char name : {'a', 'b', 'c'}) {
+    EXPECT_EQ(scrub_server(name).counts().disputed_range_count(), 1);
+    EXPECT_EQ(get_status(name).copied_bytes(), 0);
+  }
+}
+
+TEST_F(RangeRepairTest, ReportsShardsWithoutReachableReplica) {
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  EXPECT_EQ(scrub_server('a').counts().skipped_range_count(), 2);
+}
+
+TEST_F(RangeRepairTest, CatchUpCopiesOnlyChangedRowsAndServesNoVersionOfGap) {
+  // One page then holds a whole shard, so the comparison descends several levels.
+  cluster.reply_bytes = kReadReplyBytes;
+  for (const char name : {'b', 'c'}) restart_server(name);
+  cluster.stop_server('a');
+  cluster.run_commits(5s);
+  const Version version = cluster.commit_mutations({{MutationType::set, "k200", "temporary"}});
+  const std::string value(20, 'v');
+  cluster.commit_mutations({{MutationType::set, "k200", value},
+                            {MutationType::clear_range, "k300", "k400"},
+                            {MutationType::set, "k60+", value}});
+  trim_log();
+  std::size_t message_bytes = 0;
+  cluster.network.set_filter([&](const SimulatedFrame& frame) {
+    if (frame.service == Service::repair) message_bytes += frame.payload.size();
+    return FrameAction::deliver;
+  });
+  cluster.start_server('a');
+  cluster.scheduler.run_for(3s);
+  cluster.network.set_filter(nullptr);
+  expect_intact_replicas(kRowCount - 99);
+  EXPECT_LE(get_status('a').copied_bytes(), 2 * kRowBytes);
+  EXPECT_LT(message_bytes, kRowCount * kRowBytes / 2);
+  EXPECT_TRUE(cluster.read_direct('a', request_keys({"k200"}, version)).lacks_version());
+}
+
+class BackgroundScrubTest : public RangeRepairTest {
+ protected:
+  explicit BackgroundScrubTest(std::uint64_t seed = 1) : RangeRepairTest(get_scrub_options(), seed) {}
+
+  static ShardOptions get_scrub_options() {
+    ShardOptions options = get_test_options();
+    options.scrub_interval = 10s;
+    return options;
+  }
+};
+
+TEST_F(BackgroundScrubTest, SpreadsPassOverIntervalAndRepairsUnreadRows) {
+  EXPECT_EQ(get_status('b').scrub_counts().compared_bytes(), 0);
+  falsify_row('a', "k100", "wrong");
+  get_damage('b') = {{"k700", "k701"}};
+  cluster.run_commits(25s);
+  EXPECT_EQ(get_status('a').scrub_counts().divergent_range_count(), 1);
+  EXPECT_EQ(get_status('b').scrub_counts().damaged_file_count(), 1);
+  EXPECT_LE(get_status('c').scrub_counts().compared_bytes(), 3 * kRowCount * kRowBytes);
+  expect_intact_replicas();
+}
+
+// The parameter selects the store operation of the repair at which the fault occurs.
+class InterruptedRepairTest : public RangeRepairTest {
+ protected:
+  void expect_repair_after_fault(const std::function<Result<void>()>& inject_fault) {
+    cluster.commit_rows(40, "second");
+    get_damage('a') = {{"k000", "k030"}};
+    int operation_count = 0;
+    cluster.get_server('a').inject_error = [&](RowStoreOperation) {
+      const Result<void> result = operation_count++ == GetParam() ? inject_fault() : Result<void>();
+      block_running_loop(1ms);
+      return result;
+    };
+    scrub_server('a');
+    cluster.get_server('a').inject_error = nullptr;
+    EXPECT_GT(operation_count, GetParam());
+    cluster.run_commits(1s);
+    EXPECT_EQ(scrub_server('a').counts().divergent_range_count(), 0);
+    EXPECT_LT(get_status('a').copied_bytes(), 100 * kRowBytes);
+    expect_intact_replicas();
+  }
+
+  Result<void> schedule_restart(char name) {
+    cluster.scheduler.schedule_task(0s, [=, this] { restart_server(name); });
+    return {};
+  }
+};
+
+TEST_P(InterruptedRepairTest, ContinuesAfterCrashOfTarget) {
+  expect_repair_after_fault([&] { return schedule_restart('a'); });
+}
+
+TEST_P(InterruptedRepairTest, ContinuesAfterCrashOfBothSources) {
+  expect_repair_after_fault([&]() -> Result<void> {
+    RETURN_IF_ERROR(schedule_restart('b'));
+    return schedule_restart('c');
+  });
+}
+
+TEST_P(InterruptedRepairTest, ContinuesAfterDiskError) {
+  expect_repair_after_fault([] { return make_error(ErrorCode::io_error, "injected"); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, InterruptedRepairTest, testing::Range(0, 32));
+
+}  // namespace
+}  // namespace tillerkv
