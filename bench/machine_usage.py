@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from bench.local_cluster import Json, Server
+from bench.scenarios import read_metrics
 
 
 def read_counters(server: Server) -> dict[str, float]:
@@ -26,11 +27,24 @@ def read_counters(server: Server) -> dict[str, float]:
     return counters
 
 
+def read_latency_totals(server: Server) -> dict[str, tuple[float, float]]:
+    """Returns a node's seconds and sample count for each stage of a request."""
+    with contextlib.suppress(OSError):
+        metrics = read_metrics(server)
+        return {
+            name.split('"')[1]: (seconds, metrics[name.replace("_sum", "_count")])
+            for name, seconds in metrics.items()
+            if name.startswith("latency_seconds_sum{")
+        }
+    return {}
+
+
 class UsageMeter:
     def __init__(self, server: Server) -> None:
         self.server = server
         self.start_time = time.monotonic()
         self.start_counters = read_counters(server)
+        self.start_latencies = read_latency_totals(server)
 
     def read_usage(self) -> Json:
         """Returns the averages since the construction. Threads of a server that has restarted are understated."""
@@ -41,4 +55,8 @@ class UsageMeter:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             page_count = int(Path(f"/proc/{self.server.pid}/statm").read_text().split()[1])
             rates["server_memory_mb"] = page_count * os.sysconf("SC_PAGESIZE") / 1e6
+        for stage, (total, count) in read_latency_totals(self.server).items():
+            start_total, start_count = self.start_latencies.get(stage, (0, 0))
+            if count > start_count:
+                rates[f"mean_ms:{stage}"] = 1000 * (total - start_total) / (count - start_count)
         return {name: round(rate, 2) for name, rate in rates.items() if rate >= 0.02}
