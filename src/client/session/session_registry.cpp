@@ -65,13 +65,8 @@ std::shared_ptr<SessionState> SessionRegistry::find_session(std::string_view cli
 
 std::vector<std::shared_ptr<SessionState>> SessionRegistry::list_sessions() const {
   std::vector<std::shared_ptr<SessionState>> sessions;
-  // The order of the hash table differs between processes, so a simulation would not repeat.
-  for (const std::list<Entry>* entries : {&queued_entries_, &other_entries_}) {
-    for (const Entry& entry : *entries) {
-      const auto newest = newest_sessions_.find(entry.client_id);
-      if (newest == newest_sessions_.end() || &*newest->second != &entry) continue;
-      if (auto session = entry.state.lock()) sessions.push_back(std::move(session));
-    }
+  for (const auto& [client_id, entry] : newest_sessions_) {
+    if (auto session = entry->state.lock()) sessions.push_back(std::move(session));
   }
   return sessions;
 }

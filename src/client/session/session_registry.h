@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <functional>
 #include <list>
 #include <memory>
 #include <stop_token>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "client/connection/request_dispatcher.h"
@@ -104,7 +103,7 @@ class SessionRegistry {
   // The sessions that may have something to acknowledge, ascending by activity_time, and all others.
   std::list<Entry> queued_entries_;
   std::list<Entry> other_entries_;
-  absl::flat_hash_map<std::string_view, Handle> newest_sessions_;  // By client ID.
+  std::unordered_map<std::string_view, Handle> newest_sessions_;  // By client ID.
   std::size_t pending_sequence_count_ = 0;
   std::size_t acknowledging_count_ = 0;
   bool has_recent_commit_ = false;
