@@ -18,6 +18,8 @@ namespace tillerkv {
 
 template <typename T>
 class Future;
+template <typename T>
+class Promise;
 class Reader;
 class Transaction;
 
@@ -64,11 +66,34 @@ RetainedAttempt retain_attempt(const Reader& reader, bool can_write);
 // Marks the promise types of coroutines that return a Future.
 struct CoroutinePromise {};
 
-// The producer stores `result` and the consumer stores `callback`; whichever is second runs the callback.
-template <typename T>
-struct FutureState {
+// The part of a future's state that does not depend on its type.
+struct FutureLink {
   enum Stage : int { empty, has_result, has_callback, has_waiter };
 
+  std::atomic<Stage> stage = empty;
+  const std::uint32_t initial_fork_count = fork_count;
+  bool logs_failure = false;
+  // If the callback resumes a coroutine that returns a Future: its frame, and that future.
+  const void* awaiter_frame = nullptr;
+  const FutureLink* awaiter_future = nullptr;
+};
+
+// For prefetching: calls `visit(address, byte_count)` with the memory of the coroutines that wait for `promise`,
+// directly or through others. Requires that `promise` has no result.
+template <typename T, typename Visitor>
+void visit_awaiters(const Promise<T>& promise, Visitor visit) {
+  constexpr std::size_t kFrameBytes = 384;
+  constexpr std::size_t kStateBytes = 256;
+  const FutureLink* link = promise.state_.get();
+  for (; link != nullptr && link->stage == FutureLink::has_callback; link = link->awaiter_future) {
+    visit(link, kStateBytes);
+    if (link->awaiter_frame != nullptr) visit(link->awaiter_frame, kFrameBytes);
+  }
+}
+
+// The producer stores `result` and the consumer stores `callback`; whichever is second runs the callback.
+template <typename T>
+struct FutureState : FutureLink {
   ~FutureState() {
     if (logs_failure && result && !*result) log_discarded_error(result->error());
   }
@@ -91,9 +116,6 @@ struct FutureState {
     return stage.compare_exchange_strong(expected, consumer, std::memory_order_acq_rel);
   }
 
-  std::atomic<Stage> stage = empty;
-  const std::uint32_t initial_fork_count = fork_count;
-  bool logs_failure = false;
   std::optional<Result<T>> result;
   std::move_only_function<void(Result<T>&)> callback;
 };
@@ -114,6 +136,9 @@ class Promise {
   }
 
  private:
+  template <typename Value, typename Visitor>
+  friend void detail::visit_awaiters(const Promise<Value>& promise, Visitor visit);
+
   std::shared_ptr<detail::FutureState<T>> state_;
 };
 
@@ -166,6 +191,10 @@ class [[nodiscard]] Future {
         handle.resume();
       }
     };
+    if constexpr (std::is_base_of_v<detail::CoroutinePromise, AwaitingPromise>) {
+      state_->awaiter_frame = handle.address();
+      state_->awaiter_future = handle.promise().get_link();
+    }
     return state_->register_consumer(State::has_callback);
   }
 
@@ -187,6 +216,7 @@ class [[nodiscard]] Future {
     }
 
     Future get_return_object() { return Future(state_); }
+    const detail::FutureLink* get_link() const { return state_.get(); }
     std::suspend_never initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
     void return_value(Result<T> result) { state_->result.emplace(std::move(result)); }

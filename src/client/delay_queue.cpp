@@ -9,7 +9,7 @@ DelayQueue::DelayQueue(EventLoop& loop, std::weak_ptr<void> owner)
 
 DelayQueue::Handle DelayQueue::schedule_task(Instant time, Task task) {
   CHECK(timer_);
-  const auto entry = tasks_.emplace(Handle{time, ++task_count_}, std::move(task)).first;
+  const auto entry = tasks_.emplace_hint(tasks_.end(), Handle{time, ++task_count_}, std::move(task));
   if (entry == tasks_.begin()) timer_->start(std::max(Duration::zero(), time - loop_.get_time()));
   return entry->first;
 }

@@ -98,6 +98,15 @@ std::uint64_t RequestDispatcher::submit_request(proto::Message message, Instant 
   return id;
 }
 
+ReplyPrefetcher& RequestDispatcher::prefetch_for_reply(std::uint64_t id, const std::shared_ptr<PipelineCall>& call) {
+  prefetcher_.add_call(id, call);
+  if (const auto entry = requests_.find(id); entry != requests_.end()) {
+    prefetcher_.add_object(&*entry);
+    prefetcher_.add_object(&entry->second.message.commit_request());
+  }
+  return prefetcher_;
+}
+
 void RequestDispatcher::cancel_request(std::uint64_t id) {
   if (requests_.contains(id))
     finish_request(id, nullptr, format_error(ErrorCode::cancelled, "the request was cancelled"));
@@ -189,7 +198,7 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
 
   const std::uint64_t id = is_read ? read.id() : commit.id();
   const bool has_error = is_read ? read.has_error() : commit.has_error();
-  if (is_read) monitor_.handle_read_reply(connection_id);
+  is_read ? monitor_.handle_read_reply(connection_id) : prefetcher_.handle_reply(id);
   const auto entry = requests_.find(id);
   if (entry == requests_.end()) {
     selector_.handle_reply(id, /*is_served=*/!has_error);

@@ -10,6 +10,7 @@
 #include "client/connection/pin_sender.h"
 #include "client/counters.h"
 #include "client/delay_queue.h"
+#include "client/session/reply_prefetcher.h"
 #include "protocol/conversions.h"
 
 namespace tillerkv::client {
@@ -45,6 +46,8 @@ class RequestDispatcher {
   void cancel_request(std::uint64_t id);
   // Of the newest commit point that this client has received.
   Version get_known_version() const { return known_point_.version(); }
+  // Returns where to add the other objects that the callback of request `id` needs.
+  ReplyPrefetcher& prefetch_for_reply(std::uint64_t id, const std::shared_ptr<PipelineCall>& call);
   PinSender& get_pins() { return pins_; }
   NodeConnections& get_connections() { return connections_; }
   NodeSelector& get_selector() { return selector_; }
@@ -104,6 +107,7 @@ class RequestDispatcher {
   PinSender pins_{loop_, connections_, selector_};
   // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
   std::unordered_map<std::uint64_t, Request> requests_;
+  ReplyPrefetcher prefetcher_;
   std::size_t pending_bytes_ = 0;
   std::uint64_t last_id_ = 0;
   std::deque<std::uint64_t> unsent_ids_;

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "client/session/session_pipeline.h"
+#include "client/subscription/range_state.h"
 #include "client/transaction/transaction_state.h"
 #include "common/test_hooks.h"
 
@@ -153,7 +154,19 @@ void SessionPipeline::send_commit(PendingCommit& commit, proto::Message message)
       std::move(message), core_.compute_deadline(Timeout::max()),
       [self = shared_from_this()](Response& response) { self->handle_response(response); });
   // A dispatcher that is closed or full has already responded.
-  if (PendingCommit* sent = find_commit(sequence)) sent->request_id = request_id;
+  PendingCommit* sent = find_commit(sequence);
+  if (sent == nullptr) return;
+  sent->request_id = request_id;
+  if (request_id == 0 || !sent->call) return;
+  ReplyPrefetcher& prefetcher = core_.get_dispatcher().prefetch_for_reply(request_id, sent->call);
+  prefetcher.add_object(this);
+  prefetcher.add_object(sent);
+  prefetcher.add_object(&*entry_);
+  prefetcher.add_object(sent->call->session.get());
+  prefetcher.add_object(sent->call->sealed_attempt.get());
+  prefetcher.add_object(&*sent->call->position);
+  prefetcher.add_object(cache_.get_overlay().get_newest_pending());
+  prefetcher.add_object(static_cast<const RangeState*>(cache_.get_first_range()));
 }
 
 SessionPipeline::PendingCommit* SessionPipeline::find_commit(std::uint64_t sequence) {

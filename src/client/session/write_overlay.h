@@ -68,8 +68,9 @@ class WriteOverlay {
   // These two do nothing unless the oldest pending commit has `sequence`.
   void mark_landed(std::uint64_t sequence, Version version);
   void remove_pending_commit(std::uint64_t sequence);
-  // Null if no landed commit is left.
+  // Each returns null if there is no such commit.
   const Commit* get_oldest_landed() const { return landed_commits_.empty() ? nullptr : &landed_commits_.front(); }
+  const Commit* get_newest_pending() const { return pending_commits_.empty() ? nullptr : &pending_commits_.back(); }
   void remove_oldest_landed();
   bool has_landed_commit(Version version) const {
     return std::ranges::find(landed_commits_, version, &Commit::version) != landed_commits_.end();
