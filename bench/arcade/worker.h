@@ -67,7 +67,6 @@ class Worker final : public TrafficSource {
   // `opened_session` is the actor's next session, if open_sessions has opened it.
   Future<void> run_actor(ActorId actor, std::optional<Session> opened_session = {});
   Future<void> run_action(Action action, Instant arrival, std::optional<Promise<void>> first_attempt = {});
-  Future<void> run_pipelined_action(Action action, Instant arrival, Promise<void> first_attempt);
   std::optional<Instant> take_arrival(ActorId actor);
   Future<void> replace_session(ActorId actor, std::optional<Session> opened_session);
   Future<void> open_session(ActorId actor, std::optional<Session> opened_session);

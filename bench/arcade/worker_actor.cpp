@@ -37,7 +37,7 @@ Future<void> Worker::run_actor(ActorId actor, std::optional<Session> opened_sess
     } else {
       if (last_pipelined_action) track_task(std::move(*last_pipelined_action));
       const Promise<void> first_attempt;
-      last_pipelined_action = run_pipelined_action(action, *arrival, first_attempt);
+      last_pipelined_action = run_action(action, *arrival, first_attempt);
       (void)co_await first_attempt.get_future();
     }
   }
@@ -58,14 +58,6 @@ std::optional<Instant> Worker::take_arrival(ActorId actor) {
   return now < arrival_end_ ? std::optional(now) : std::nullopt;
 }
 
-Future<void> Worker::run_pipelined_action(Action action, Instant arrival, Promise<void> first_attempt) {
-  ActorSession& state = get_session(action.actor);
-  ++state.pipelined_action_count;
-  (void)co_await run_action(action, arrival, std::move(first_attempt));
-  --state.pipelined_action_count;
-  co_return {};
-}
-
 // Completes `first_attempt` when the action's function has returned for the first time, or the action has ended.
 Future<void> Worker::run_action(Action action, Instant arrival, std::optional<Promise<void>> first_attempt) {
   const Database& client = get_home(action.actor).client;
@@ -74,9 +66,11 @@ Future<void> Worker::run_action(Action action, Instant arrival, std::optional<Pr
   };
   const auto execute = [&](Transaction& transaction) {
     Future<void> attempt = execute_action(transaction, action);
+    if (attempt.await_ready()) report_attempt();
     if (!first_attempt) return attempt;
     return call_after(std::move(attempt), report_attempt);
   };
+  if (options_.caches_sessions) ++get_session(action.actor).pipelined_action_count;
   Result<bool> is_committed = false;
   for (Duration timeout; is_committed == false && (timeout = drain_deadline_ - loop_.get_time()) > Duration();) {
     timeout = std::min(timeout, kDefaultTimeout);
@@ -96,6 +90,7 @@ Future<void> Worker::run_action(Action action, Instant arrival, std::optional<Pr
     }
   }
   record_action(action, arrival, is_committed);
+  if (options_.caches_sessions) --get_session(action.actor).pipelined_action_count;
   report_attempt();
   co_return {};
 }
