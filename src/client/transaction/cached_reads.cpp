@@ -24,9 +24,22 @@ ReadRanges* CachedReads::record_origin(const ReadOrigin& origin, bool is_snapsho
   return is_snapshot && !has_several_origins_ ? &unvalidated_group_->ranges : &get_group(origin);
 }
 
+// Like a scan, the range is split around the session's own writes, which would otherwise conflict with it (R2).
 void CachedReads::add_conflict_range(const ReadRange& range) {
-  if (oldest_origins_[0] != 0) get_group({oldest_origins_[0]}).add_range(range);
-  if (oldest_origins_[1] != 0) get_group({oldest_origins_[1], /*is_sequence=*/true}).add_range(range);
+  const auto [oldest_version, oldest_sequence] = oldest_origins_;
+  if (oldest_version == 0 && oldest_sequence == 0) return;
+  for (std::string begin(range.begin); begin < range.end;) {
+    auto span = cache_.get_overlay().find_span(begin, range.end, /*is_reverse=*/false, oldest_version);
+    if (const ReadRange gap{begin, span ? span->begin : range.end}; gap.begin < gap.end) {
+      if (oldest_version != 0) get_group({oldest_version}).add_range(gap);
+      if (oldest_sequence != 0) get_group({oldest_sequence, /*is_sequence=*/true}).add_range(gap);
+    }
+    if (!span) return;
+    // An own atomic operation can hide a foreign write (R3).
+    has_opaque_conflict_range_ |= span->write.kind == WriteOverlay::Write::Kind::opaque;
+    get_group(span->write.get_origin()).add_range({span->begin, span->end});
+    begin = std::move(span->end);
+  }
 }
 
 ReadDependency CachedReads::read_key(std::string_view key, bool is_snapshot, std::optional<std::string_view>& value) {
@@ -57,7 +70,7 @@ std::string CachedReads::concatenate_groups() {
 }
 
 std::optional<TransactionSize> CachedReads::normalize_groups() {
-  if (groups_.size() > kMaxReadGroupCount) return std::nullopt;
+  if (groups_.size() > kMaxReadGroupCount || has_opaque_conflict_range_) return std::nullopt;
   const auto compute_size = [this] {
     TransactionSize size;
     for (const Group& group : groups_) size = size + group.ranges.get_size();

@@ -28,7 +28,7 @@ class CachedReads {
 
   // Returns the packed ranges of all groups.
   std::string concatenate_groups();
-  // Puts the groups in the form that a request needs. Returns nothing if they are too many for one.
+  // Puts the groups in the form that a request needs. Returns nothing if no request can validate them.
   std::optional<TransactionSize> normalize_groups();
   // Follows normalize_groups. `request` has its sequence.
   void encode_reads(proto::CommitRequest& request);
@@ -47,6 +47,7 @@ class CachedReads {
   std::vector<Group> groups_;
   std::optional<Group> unvalidated_group_;  // Has the origin of the first read.
   bool has_several_origins_ = false;
+  bool has_opaque_conflict_range_ = false;
 };
 
 }  // namespace tillerkv::client

@@ -63,6 +63,37 @@ class CachedSessionTest : public CachedSessionFixture {
   int attempt_count = 0;
 };
 
+Future<void> append_with_conflict_range(Transaction transaction, bool adds_to_counter) {
+  const auto value = co_await transaction.get("own/text", {.snapshot = true});
+  if (!value) co_return std::unexpected(value.error());
+  require_value(transaction.add_read_conflict_range("own/", "own0"));
+  if (adds_to_counter) require_value(transaction.add("own/counter", 1));
+  co_return transaction.set("own/text", value->value_or("") + "a");
+}
+
+TEST_F(CachedSessionTest, PipelinedConflictRangesDoNotConflictWithOwnWrites) {
+  start_session();
+  for (const bool adds_to_counter : {false, true}) {
+    const auto function = [=](Transaction& transaction) {
+      return append_with_conflict_range(transaction, adds_to_counter);
+    };
+    std::vector<Future<void>> calls;
+    std::generate_n(std::back_inserter(calls), 100, [&] { return session->run(function); });
+    for (Future<void>& call : calls) require_value(wait_for(std::move(call)));
+    EXPECT_EQ(database->get_statistics().abort_count, 0) << adds_to_counter;
+  }
+  EXPECT_EQ(get_value(*outside, "own/text"), std::string(200, 'a'));
+
+  run_for(20ms);
+  hold_notifications();
+  Future<void> own_write = start_write("own/other", "");
+  write_from_outside("own/text", "b");
+  require_value(wait_for(std::move(own_write)));
+  require_value(
+      wait_for(session->run([](Transaction& transaction) { return append_with_conflict_range(transaction, false); })));
+  EXPECT_EQ(get_value(*outside, "own/text"), "ba");
+}
+
 TEST_F(CachedSessionTest, CallsReadFromMemoryAndPipelineUpToTheDepth) {
   start_session({.cache_ranges = {{"own/", "own0"}}, .pipeline_depth = 4});
   const auto read_count = count_frames(proto::Message::kReadRequest);
