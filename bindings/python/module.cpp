@@ -99,6 +99,34 @@ void define_readers(py::module_& module) {
   py::class_<Snapshot, Reader>(module, "Snapshot").def("get_version", &Snapshot::get_version);
 }
 
+template <typename T>
+T get_value(Result<T> result) {
+  if (!result) raise_error(result.error());
+  return std::move(*result);
+}
+
+void define_cached_snapshot(py::module_& module) {
+  py::class_<CachedSnapshot>(module, "CachedSnapshot")
+      .def("get_version", &CachedSnapshot::get_version)
+      .def("get", [](const CachedSnapshot& snapshot,
+                     py::handle key) { return convert_value(get_value(snapshot.get(parse_bytes(key, "key")))); })
+      .def("get_many",
+           [](const CachedSnapshot& snapshot, const py::list& keys) {
+             std::vector<std::string> parsed_keys;
+             for (const py::handle key : keys) parsed_keys.emplace_back(parse_bytes(key, "key"));
+             const auto values = get_value(snapshot.get_many(parsed_keys));
+             const GarbageCollectionPause pause;
+             return convert_values(values);
+           })
+      .def("get_range",
+           [](const CachedSnapshot& snapshot, py::handle begin, py::handle end, py::handle limit, bool reverse) {
+             const auto rows = get_value(snapshot.get_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"),
+                                                            parse_integer<std::uint32_t>(limit, "limit"), reverse));
+             const GarbageCollectionPause pause;
+             return convert_rows(rows);
+           });
+}
+
 void define_transaction(py::module_& module) {
   py::class_<Transaction, Reader>(module, "Transaction")
       .def("set",
@@ -196,6 +224,10 @@ void define_database(py::module_& module) {
       .def("get_generation", &Session::get_generation)
       .def("has_cache_ranges", &Session::has_cache_ranges)
       .def("get_last_committed_sequence", &Session::get_last_committed_sequence)
+      .def("get_cached_snapshot",
+           [](const Session& session, double timeout) {
+             return wrap_future(session.get_cached_snapshot(parse_timeout(timeout)))->wait();
+           })
       .def("watch_fence",
            [](const Session& session, double timeout) {
              return std::make_unique<Watch>(
@@ -276,6 +308,7 @@ void define_module(py::module_& module) {
       .def("wait", &Operation::wait)
       .def("subscribe", &Operation::subscribe);
   define_readers(module);
+  define_cached_snapshot(module);
   define_transaction(module);
   define_database(module);
   define_ownership(module);

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tillerkv/cached_snapshot.h"
 #include "tillerkv/owner_lease.h"
 #include "tillerkv/stream.h"
 #include "tillerkv/transaction.h"
@@ -120,6 +121,12 @@ class Session : public TransactionSource<Session> {
   // The highest sequence that the client ID had committed when the session opened, or that this session has committed
   // since; 0 if none.
   std::uint64_t get_last_committed_sequence() const;
+
+  // Yields the cached rows at one committed version, followed by the session's later acknowledged commits. It may miss
+  // other writers' newest commits and a fence. It waits, normally for at most 5 ms, only while a range is behind
+  // another or behind what those commits have read from the servers. Fails with unavailable while a range is not
+  // cached.
+  Future<CachedSnapshot> get_cached_snapshot(Timeout timeout = kDefaultCachedSnapshotTimeout) const;
 
   // Completes once a newer session of the client ID has been opened. ErrorCode::timeout changes nothing, and does not
   // prove that the session is current. Closing the session ends the wait with ErrorCode::closed.

@@ -74,6 +74,19 @@ std::uint64_t Session::get_generation() const { return state_->entry->generation
 bool Session::has_cache_ranges() const { return state_->is_cached; }
 std::uint64_t Session::get_last_committed_sequence() const { return state_->last_committed_sequence; }
 
+Future<CachedSnapshot> Session::get_cached_snapshot(Timeout timeout) const {
+  if (!state_->is_cached) {
+    return make_failed_future<CachedSnapshot>(
+        format_error(ErrorCode::invalid_argument, "get_cached_snapshot requires a session with cache_ranges"));
+  }
+  ClientCore& core = *state_->core;
+  const ClientCore::LoopLock lock = core.try_lock_loop();
+  return core.start_operation<CachedSnapshot>(
+      [state = state_, deadline = core.compute_deadline(timeout)](Promise<CachedSnapshot> promise) {
+        state->entry->pipeline->create_snapshot(deadline, std::move(promise));
+      });
+}
+
 Future<void> Session::wait_until_fenced(const WatchOptions& options) const {
   return state_->core->start_operation<void>([state = state_, options](Promise<void> promise) {
     client::watch_for_fence(state, options, std::move(promise));

@@ -281,6 +281,7 @@ Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
   add_queue_functions(exports);
   add_record_functions(exports);
   add_session_functions(exports);
+  add_cached_snapshot_functions(exports);
   add_database_functions(exports);
   add_ownership_functions(exports);
   add_exit_functions(env, exports);

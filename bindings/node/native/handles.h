@@ -14,7 +14,7 @@ inline constexpr std::uint64_t kMaxUint32 = std::numeric_limits<std::uint32_t>::
 // Every object keeps its database open. The database's own handle has no `object`.
 struct Handle {
   using Object = std::variant<std::monostate, Session, Transaction, Snapshot, RangeIterator, QueueConsumer, OwnerLease,
-                              std::stop_source>;
+                              CachedSnapshot, std::stop_source>;
 
   // Tells V8 how much native memory a collection of this handle would free, so that it collects in time.
   void report_memory(Napi::Env env, std::size_t byte_count) {
@@ -119,6 +119,8 @@ inline SessionOptions parse_session_options(Arguments arguments, std::size_t ind
   return options;
 }
 
+// In cached_snapshots.cpp.
+void add_cached_snapshot_functions(Exports& exports);
 // In queues.cpp.
 void add_exit_functions(Napi::Env env, Exports& exports);
 void add_queue_functions(Exports& exports);

@@ -2,6 +2,7 @@ import { types } from "node:util";
 
 import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
 import { CachedCall } from "./cached_call";
+import { CachedSnapshot } from "./cached_snapshot";
 import { ClosedError, TillerKvError } from "./errors";
 import { trackCall } from "./exit_report";
 import { type Handle, native, type SessionArguments } from "./native";
@@ -170,6 +171,16 @@ export class Session extends TransactionSource {
   /** The highest sequence committed before the session opened, or by this session since; 0 if none. */
   get lastCommittedSequence(): bigint {
     return native.getLastCommittedSequence(this.handle);
+  }
+
+  /**
+   * Returns the cached rows at one committed version, with the session's later acknowledged commits. It blocks only
+   * while the cache is behind, for at most `timeoutMs` (default: 1,000); see docs/client.md.
+   */
+  getCachedSnapshot(options: TimeoutOptions = {}): CachedSnapshot {
+    checkArgumentCount("getCachedSnapshot", arguments.length, 1);
+    checkOptions("getCachedSnapshot", options, ["timeoutMs"]);
+    return new CachedSnapshot(native.getCachedSnapshot(this.handle, options.timeoutMs));
   }
 
   /**

@@ -1,3 +1,4 @@
+export { CachedSnapshot } from "./cached_snapshot";
 export { connect, Database, getPrefixRange, Session } from "./database";
 export * from "./errors";
 export { OwnerLease } from "./owner_lease";

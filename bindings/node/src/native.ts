@@ -101,6 +101,12 @@ interface Native {
   getLastCommittedSequence(session: Handle): bigint;
   closeSession(session: Handle, timeoutMs: Timeout): Promise<void>;
 
+  getCachedSnapshot(session: Handle, timeoutMs: Timeout): Handle;
+  getCachedVersion(snapshot: Handle): bigint;
+  getCachedValue(snapshot: Handle, key: Bytes): Buffer | undefined;
+  getCachedValues(snapshot: Handle, keys: readonly Bytes[]): PackedBuffers;
+  getCachedRows(snapshot: Handle, begin: Bytes, end: Bytes, limit?: Integer, reverse?: boolean): PackedBuffers;
+
   openLease(
     database: Handle,
     name: Bytes,

@@ -3,6 +3,7 @@
 from . import testing as testing  # noqa: F401
 from . import tuple as tuple  # noqa: F401
 from ._blocking import Database, OwnerLease, Session, Snapshot, Stream, Transaction, Watch, connect
+from ._cached_snapshot import CachedSnapshot
 from ._common import CommitId, Message, Outcome, Range, Statistics, get_prefix_range
 from ._errors import (
     AbortedError,
@@ -37,6 +38,7 @@ from ._run_record import RunRecord
 
 __all__ = [
     "AbortedError",
+    "CachedSnapshot",
     "ClosedError",
     "CommitId",
     "ConflictError",

@@ -13,6 +13,7 @@ from types import CoroutineType, MethodType
 from typing import Any, NamedTuple, Self, TypeVar, cast
 
 from . import _native
+from ._cached_snapshot import CachedSnapshot
 from ._errors import ClosedError, Error, InvalidArgumentError
 
 DEFAULT_TIMEOUT = 30.0
@@ -391,6 +392,13 @@ class SessionBase(SourceBase):
     def last_committed_sequence(self) -> int:
         """The highest sequence committed before the session opened, or by this session since; 0 if none."""
         return self._source.get_last_committed_sequence()
+
+    def get_cached_snapshot(self, timeout: float = 1.0) -> CachedSnapshot:
+        """Returns the cached rows at one committed version, with the session's later acknowledged commits.
+
+        It is synchronous also in asyncio, and blocks only while the cache is behind; see docs/client.md.
+        """
+        return CachedSnapshot(self._source.get_cached_snapshot(timeout))
 
 
 class DatabaseBase(SourceBase):

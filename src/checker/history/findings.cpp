@@ -19,9 +19,9 @@ std::string quote_bytes(std::string_view bytes) {
 }
 
 std::ostream& operator<<(std::ostream& output, const Event& event) {
-  constexpr std::array kKindNames = {"transaction",  "strict_snapshot",      "leaderless_snapshot",
-                                     "get_outcome",  "acknowledge_outcomes", "open_session",
-                                     "excess_fault", "wait_until_fenced",    "watch"};
+  constexpr std::array kKindNames = {
+      "transaction",  "strict_snapshot", "leaderless_snapshot", "get_outcome", "acknowledge_outcomes",
+      "open_session", "excess_fault",    "wait_until_fenced",   "watch",       "cached_snapshot"};
   constexpr std::array kOutcomeNames = {"succeeded", "rejected", "unknown", "abandoned", "reused", "discarded"};
   output << '{' << kKindNames.at(std::to_underlying(event.kind)) << ' ' << quote_bytes(event.label) << ' '
          << kOutcomeNames.at(std::to_underlying(event.outcome));

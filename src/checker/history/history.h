@@ -71,6 +71,8 @@ enum class EventKind : std::uint8_t {
   wait_until_fenced,
   // A watch of the key that `operations` has read. On success, the value must differ at `version`.
   watch,
+  // get_cached_snapshot, and the reads through it. `sequence` is the session's last_committed_sequence at the call.
+  cached_snapshot,
 };
 
 enum class Outcome : std::uint8_t {

@@ -35,7 +35,7 @@ std::string encode_event(const Event& event) {
 
 Event decode_event(Decoder decoder) {
   const auto decode_optional_field = [&] { return decoder.is_at_end() ? 0 : decoder.decode_integer(); };
-  return {.kind = decoder.decode_enumerator(EventKind::watch),
+  return {.kind = decoder.decode_enumerator(EventKind::cached_snapshot),
           .outcome = decoder.decode_enumerator(Outcome::discarded),
           .invocation = static_cast<Time>(decoder.decode_integer()),
           .completion = static_cast<Time>(decoder.decode_integer()),

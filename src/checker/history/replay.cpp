@@ -242,7 +242,11 @@ std::vector<KeyPartition> divide_keys(const std::vector<Commit>& commits) {
 void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
                  Report& report) {
   std::vector<Step> steps;
+  const std::vector<Event> cached_snapshots = expand_cached_snapshots(history, decisions);
+  steps.reserve(cached_snapshots.size());
+  for (const Event& event : cached_snapshots) steps.push_back({{event.snapshot_version, &event}, true});
   for (const Event& event : history.events) {
+    if (event.kind == EventKind::cached_snapshot) continue;
     if (!event.operations.bytes.empty()) steps.push_back({{event.snapshot_version, &event}, true});
     if (event.kind == EventKind::watch && event.outcome == Outcome::succeeded)
       steps.push_back({{event.version, &event}, false});

@@ -31,6 +31,8 @@ struct ReadOnlyPosition {
   const Event* event = nullptr;
 };
 
+// Returns each cached snapshot with the writes of its session's later commits before its reads.
+std::vector<Event> expand_cached_snapshots(const History& history, const Decisions& decisions);
 // Derives one outcome per commit from all events that concern it.
 Decisions check_outcomes(const History& history, Report& report);
 // Returns the events whose session_fenced a release or the end of a lease explains.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 namespace tillerkv::checker {
 namespace {
@@ -42,7 +43,16 @@ class Actor {
   Future<Source> open_session() {
     SessionOptions options{.cache_ranges = game_.draw_cache_ranges()};
     options.pipeline_depth = kPipelineDepths[recorder_.draw_below(kPipelineDepths.size())];
-    return recorder_.open_session(client_id_, std::move(options));
+    AWAIT_OR_RETURN(source, recorder_.open_session(client_id_, options));
+    cache_ranges_[source.session_id] = options.cache_ranges;
+    co_return source;
+  }
+
+  // Reads the cache as soon as `call` has returned, when its commit has often not reached the cached ranges.
+  Future<std::uint64_t> read_snapshot_after(Future<std::uint64_t> call, Source source) {
+    const Result<std::uint64_t> unknown_sequence = co_await call;
+    co_await recorder_.read_cached_snapshot(source, cache_ranges_.at(source.session_id));
+    co_return unknown_sequence;
   }
 
   LabeledBody draw_body() {
@@ -64,6 +74,7 @@ class Actor {
       transactions_.push_back(recorder_.commit_transaction(source, label, std::move(body)));
     } else {
       cached_calls_.push_back(recorder_.run_cached_call(source, label, std::move(body)));
+      if (recorder_.draw_one_in(4)) cached_calls_.back() = read_snapshot_after(std::move(cached_calls_.back()), source);
     }
   }
 
@@ -107,6 +118,7 @@ class Actor {
   Game game_;
   const WorkloadOptions& options_;
   std::string client_id_;
+  std::map<std::uint64_t, std::vector<CacheRange>> cache_ranges_;  // By session ID.
   std::vector<Future<std::uint64_t>> cached_calls_;
   std::vector<Future<void>> transactions_;
 };

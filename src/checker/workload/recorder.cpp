@@ -382,6 +382,23 @@ Future<void> Recorder::read_snapshot(Source source, const char* label, SnapshotO
   co_return result;
 }
 
+Future<void> Recorder::read_cached_snapshot(Source source, std::vector<CacheRange> ranges) {
+  Event event = start_transaction_event(source, "cached_snapshot");
+  event.kind = EventKind::cached_snapshot;
+  event.sequence = source.session->get_last_committed_sequence();
+  const Result<CachedSnapshot> snapshot = co_await source.session->get_cached_snapshot();
+  if (!snapshot) co_return {};
+  event.snapshot_version = snapshot->get_version();
+  for (const auto& [begin, end] : ranges) {
+    Operation read{.kind = OperationKind::get_range, .key = begin, .end = end};
+    const std::vector<KeyValue> rows = snapshot->get_range(begin, end).value();
+    for (const auto& [key, value] : rows) read.rows.emplace_back(key, value);
+    event.operations.append_operation(read);
+  }
+  finish_event(std::move(event), Outcome::succeeded);
+  co_return {};
+}
+
 Future<void> Recorder::watch_key(std::string key, std::function<Future<Outcome>()> write) {
   Event event = start_event(EventKind::watch, "watch");
   AWAIT_OR_RETURN(snapshot, databases_[draw_source().database_index].snapshot({.timeout = options_.timeout}));

@@ -111,6 +111,9 @@ class Recorder {
   Future<void> read_snapshot(Source source, const char* label, SnapshotOptions options,
                              std::function<Future<void>(RecordedReader&)> body);
 
+  // Reads `ranges`, which the source's session caches. Records nothing if the call fails.
+  Future<void> read_cached_snapshot(Source source, std::vector<CacheRange> ranges);
+
   // Reads and watches `key`, and calls `write`, which must change the value for good if it succeeds. Then waits for the
   // watch without a timeout, so that a lost notification keeps the action from ending.
   Future<void> watch_key(std::string key, std::function<Future<Outcome>()> write);

@@ -29,8 +29,8 @@ void OwnershipMonitor::check_session(std::string client_id) {
   schedule_checks(Duration::zero());
 }
 
-void OwnershipMonitor::handle_range_write(Version /*version*/, std::string_view key) {
-  check_session(std::string(get_indexed_client_id(key)));
+void OwnershipMonitor::handle_range_write(Version /*version*/, const Mutation& mutation) {
+  check_session(std::string(get_indexed_client_id(mutation.key)));
 }
 
 void OwnershipMonitor::handle_range_load() {

@@ -19,7 +19,7 @@ class OwnershipMonitor final : public std::enable_shared_from_this<OwnershipMoni
   void check_session(std::string client_id);
 
  private:
-  void handle_range_write(Version version, std::string_view key) override;
+  void handle_range_write(Version version, const Mutation& mutation) override;
   void handle_range_load() override;
   void handle_range_change(CachedRange& /*range*/) override {}
   void schedule_checks(Duration delay);

@@ -114,6 +114,7 @@ void SessionCache::prune_overlay() {
       if (is_usable && overlay_.get_landed_bytes() <= kMaxLandedBytes) return;
       range.min_version = commit->version;
     }
+    if (commit->first_range_index < ranges_.size()) raise_min_snapshot_version(commit->version);
     overlay_.remove_oldest_landed();
   }
 }

@@ -22,6 +22,8 @@ class SessionCache {
   // Also true while a range that another session has loaded is behind the `min_version` of add_ranges.
   bool is_loading() const;
   void resume_listener(CachedRange::Listener& listener) const;
+  std::size_t get_range_count() const { return ranges_.size(); }
+  CachedRange& get_range(std::size_t index) const { return *ranges_[index].rows; }
   // Null if there is none.
   const CachedRange* get_first_range() const { return ranges_.empty() ? nullptr : ranges_.front().rows; }
   // Starts to load what prune_overlay needs.
@@ -33,6 +35,10 @@ class SessionCache {
   WriteOverlay& get_overlay() { return overlay_; }
   // Rows that the servers return at this version or later include every commit of the session that has landed.
   Version get_min_server_version() const { return min_server_version_; }
+
+  // Rows of this version or later, with the overlay's landed commits, are a consistent state (R5).
+  Version get_min_snapshot_version() const { return min_snapshot_version_; }
+  void raise_min_snapshot_version(Version version) { min_snapshot_version_ = std::max(min_snapshot_version_, version); }
 
   void add_commit(std::uint64_t sequence, std::string mutations);
   // The oldest pending commit has landed.
@@ -58,6 +64,7 @@ class SessionCache {
   absl::InlinedVector<Range, 2> ranges_;  // Disjoint and ascending.
   WriteOverlay overlay_;
   Version min_server_version_ = 0;
+  Version min_snapshot_version_ = 0;
   absl::InlinedVector<Version, 2>
       unexplained_versions_;  // Of writes. The reply to a commit may arrive after its writes.
 };

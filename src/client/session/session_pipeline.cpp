@@ -32,6 +32,7 @@ void SessionPipeline::attach_session(const std::shared_ptr<SessionState>& sessio
   entry_ = session->entry;
   session_ = session;
   entry_->pipeline = shared_from_this();
+  cache_.raise_min_snapshot_version(entry_->open_version);
   if (!cache_.is_loading()) return task();
   loaded_task_ = std::move(task);
   schedule_load_timeout(deadline);
@@ -44,6 +45,10 @@ void SessionPipeline::schedule_load_timeout(Instant time) {
 }
 
 void SessionPipeline::free_cache() {
+  if (!snapshot_requests_.empty()) {
+    fail_snapshots(entry_->is_fenced ? SessionRegistry::check_session(entry_).error()
+                                     : format_error(ErrorCode::closed, "the session is closed"));
+  }
   cache_.remove_ranges(core_.get_range_cache(), *this);
   if (loaded_task_ && !core_.is_closed()) schedule_load_timeout(core_.get_loop().get_time());
 }
@@ -56,10 +61,22 @@ void SessionPipeline::resume_notifications() {
   if (std::exchange(is_paused_, false)) cache_.resume_listener(*this);
 }
 
+void SessionPipeline::handle_range_write(Version version, const Mutation& mutation) {
+  cache_.record_write(version);
+  update_snapshots(version, mutation);
+}
+
+void SessionPipeline::handle_range_load() {
+  report_foreign_write();
+  if (snapshot_requests_.empty()) return;
+  fail_snapshots(classify_unapplied_error(format_error(ErrorCode::unavailable, "a cached range was loaded again")));
+}
+
 void SessionPipeline::handle_range_change(CachedRange& range) {
   const bool has_foreign_write = cache_.take_foreign_write(!pending_commits_.empty());
   if (has_foreign_write) report_foreign_write();
   if (!running_call_) cache_.prune_overlay();
+  if (!snapshot_requests_.empty()) return complete_ready_snapshots();
   // Until its event is read or a call arrives, further writes change nothing in an idle session.
   if (has_foreign_write && !loaded_task_ && !get_last_call() && pending_commits_.empty() &&
       !cache_.get_overlay().get_oldest_landed() && !session_.expired() &&

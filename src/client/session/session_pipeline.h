@@ -44,6 +44,9 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // Leaves the acknowledgement of `sequence` to the caller. Returns false unless its commit is pending.
   bool keep_outcome(std::uint64_t sequence);
 
+  // Implements Session::get_cached_snapshot.
+  void create_snapshot(Instant deadline, Promise<CachedSnapshot> promise);
+
   // Refuses further calls. Once all have returned, stops resending, frees the cache, and closes the registry entry.
   void close();
   // The newest call that has not returned, or null. The earlier ones return before it, unless it times out.
@@ -57,7 +60,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   struct PendingCommit {
     std::uint64_t sequence = 0;
     bool has_mutations = false;
-    Version read_version = 0;  // Of reads that it does not validate. They hold at this version, not at the commit's.
+    Version read_version = 0;    // Of reads that it does not validate. They hold at this version, not at the commit's.
+    Version server_version = 0;  // Of its newest read from the servers.
     // Null once the call has returned.
     CallPointer call;
     std::weak_ptr<TransactionState> transaction;
@@ -76,8 +80,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
 
   // session_pipeline.cpp: the calls.
   void handle_range_change(CachedRange& range) override;
-  void handle_range_write(Version version, std::string_view /*key*/) override { cache_.record_write(version); }
-  void handle_range_load() override { report_foreign_write(); }
+  void handle_range_write(Version version, const Mutation& mutation) override;
+  void handle_range_load() override;
   void prefetch_state() const override { cache_.prefetch_overlay(); }
   void report_foreign_write();
   void schedule_load_timeout(Instant time);
@@ -115,6 +119,14 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // Ends the sequence of a commit that has left pending_commits_, and tells its transaction `result`.
   void finish_commit(PendingCommit& commit, const Result<Version>& result, bool is_recorded);
 
+  // session_pipeline_snapshots.cpp
+  struct SnapshotRequest;
+  void update_snapshots(Version version, const Mutation& mutation);
+  // The callers continue in a later task.
+  void fail_snapshots(const Error& error);
+  void complete_ready_snapshots();
+  static void complete_snapshot(SnapshotRequest& request);
+
   ClientCore& core_;
   SessionRegistry::Handle entry_;  // Valid until is_stopped_.
   std::weak_ptr<SessionState> session_;
@@ -128,6 +140,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // Until contention_end_, the commits request one reservation with this token (C8).
   std::uint64_t shared_token_ = 0;
   Instant contention_end_{};
+  std::vector<std::shared_ptr<SnapshotRequest>> snapshot_requests_;  // Those that wait for a range.
   Task loaded_task_;
   DelayQueue::Handle load_timeout_;
   bool has_unblocked_reads_ = false;

@@ -131,6 +131,7 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   pending_commits_.push_back({.sequence = request.sequence(),
                               .has_mutations = has_mutations,
                               .read_version = has_reads ? 0 : attempt.get_snapshot_version(),
+                              .server_version = attempt.get_snapshot_version(),
                               .call = call,
                               .transaction = call->sealed_attempt,
                               .reservation_token = request.reservation_token()});
@@ -232,6 +233,7 @@ bool SessionPipeline::handle_oldest_reply() {
     ++core_.get_counters().commit_count;
     if (const auto session = session_.lock()) session->last_committed_sequence = commit.sequence;
     cache_.mark_landed(commit.sequence, *result);
+    if (commit.has_mutations) cache_.raise_min_snapshot_version(commit.server_version);
     if (commit.read_version != 0) commit.result = commit.read_version;
     finish_commit(commit, result, /*is_recorded=*/true);
     if (commit.call) {
@@ -245,6 +247,7 @@ bool SessionPipeline::handle_oldest_reply() {
   cache_.raise_min_version(commit.known_version);
   if (result.error().code == ErrorCode::outcome_discarded || result.error().code == ErrorCode::sequence_reused) {
     // C6: it may have landed, and so may its successors.
+    cache_.raise_min_snapshot_version(commit.known_version);
     finish_commit(commit, result, /*is_recorded=*/false);
     if (commit.call) return_call(commit.call, result);
   } else {

@@ -75,6 +75,7 @@ class WriteOverlay {
   bool has_landed_commit(Version version) const {
     return std::ranges::find(landed_commits_, version, &Commit::version) != landed_commits_.end();
   }
+  const std::list<Commit>& get_landed_commits() const { return landed_commits_; }
   std::size_t get_landed_bytes() const { return landed_bytes_; }
 
   // Returns the version of the commit that `origin` names if that has landed, otherwise `origin`.

@@ -163,7 +163,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
 
   void apply_write(RangeState& range, const SubscribedWrite& write) {
     range.listeners.visit_listeners(
-        [&](CachedRange::Listener& listener) { listener.handle_range_write(write.version, write.mutation.key); });
+        [&](CachedRange::Listener& listener) { listener.handle_range_write(write.version, write.mutation); });
     range.rows.apply_mutation(write.mutation);
     range.change_version = std::max(range.change_version, write.version);
     queue_change(range);

@@ -31,7 +31,7 @@ class CachedRange {
     // only for RangeCache::await_version. It may add and remove ranges.
     virtual void handle_range_change(CachedRange& range) = 0;
     // These two precede handle_range_change, and must not call the cache. A usable range is about to apply a write.
-    virtual void handle_range_write(Version /*version*/, std::string_view /*key*/) {}
+    virtual void handle_range_write(Version /*version*/, const Mutation& /*mutation*/) {}
     // A range has become usable, with rows that it has read.
     virtual void handle_range_load() {}
     // A write will follow soon.

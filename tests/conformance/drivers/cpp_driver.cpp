@@ -27,7 +27,7 @@ struct StreamReader {
 
 // std::monostate stands for the module.
 using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RangeIterator, RunRecord,
-                            OwnerLease, StreamReader>;
+                            OwnerLease, StreamReader, CachedSnapshot>;
 
 // Guards the two containers and standard output.
 std::mutex mutex;
@@ -78,6 +78,7 @@ Json encode_value(const Database& database) { return add_object(database, "Datab
 Json encode_value(const Session& session) { return add_object(session, "Session"); }
 Json encode_value(const Transaction& transaction) { return add_object(transaction, "Transaction"); }
 Json encode_value(const Snapshot& snapshot) { return add_object(snapshot, "Snapshot"); }
+Json encode_value(const CachedSnapshot& snapshot) { return add_object(snapshot, "CachedSnapshot"); }
 Json encode_value(const OwnerLease& lease) { return add_object(lease, "OwnerLease"); }
 Json encode_value(const LeaseRecord& lease) {
   return {{"lease_record", {lease.id, encode_value(lease.name), encode_value(lease.value), lease.is_live}}};
@@ -316,6 +317,8 @@ Json call_method(const Session& session, const std::string& method, const Json& 
   if (method == "generation") return session.get_generation();
   if (method == "last_committed_sequence") return session.get_last_committed_sequence();
   if (method == "close") return encode_result(session.close(parse_timeout(arguments[0])).wait());
+  if (method == "get_cached_snapshot")
+    return encode_result(session.get_cached_snapshot(parse_timeout(arguments[0])).wait());
   if (method == "wait_until_fenced")
     return encode_result(session.wait_until_fenced({parse_timeout(arguments[0])}).wait());
   return call_source(session, method, arguments);
@@ -354,6 +357,18 @@ Json call_method(const Transaction& transaction, const std::string& method, cons
 
 Json call_method(const Snapshot& snapshot, const std::string& method, const Json& arguments) {
   return method == "version" ? Json(snapshot.get_version()) : call_reader(snapshot, method, arguments);
+}
+
+Json call_method(const CachedSnapshot& snapshot, const std::string& method, const Json& arguments) {
+  if (method == "version") return snapshot.get_version();
+  if (method == "get") return encode_result(snapshot.get(parse_bytes(arguments[0])));
+  if (method == "get_range") {
+    return encode_result(snapshot.get_range(parse_bytes(arguments[0]), parse_bytes(arguments[1]),
+                                            parse_integer(arguments[2]), arguments[3]));
+  }
+  std::vector<std::string> keys;
+  for (const Json& key : arguments.at(0)) keys.push_back(parse_bytes(key));
+  return encode_result(snapshot.get_many(keys));
 }
 
 Json call_method(const RunRecord& record, const std::string& method, const Json& /*arguments*/) {

@@ -4,7 +4,17 @@ import { types } from "node:util";
 
 import * as tillerkv from "../../../bindings/node/dist/index.js";
 
-const HANDLE_CLASSES = ["Database", "OwnerLease", "RunRecord", "Session", "Snapshot", "Stream", "Transaction", "Watch"];
+const HANDLE_CLASSES = [
+  "CachedSnapshot",
+  "Database",
+  "OwnerLease",
+  "RunRecord",
+  "Session",
+  "Snapshot",
+  "Stream",
+  "Transaction",
+  "Watch",
+];
 const FUNCTION_ERROR = new Error("the transaction function failed");
 // By request ID: takes whether the running transaction function has failed.
 const functionResolvers = new Map();
@@ -54,6 +64,7 @@ const ARGUMENT_CONVERTERS = {
   watchLeases: (timeout) => [convertTimeout(timeout)],
   readSessionEvents: (timeout) => [convertTimeout(timeout)],
   waitUntilEnded: (timeout) => [convertTimeout(timeout)],
+  getCachedSnapshot: (timeout) => [convertTimeout(timeout)],
   waitUntilFenced: (timeout) => [convertTimeout(timeout)],
   close: (timeout) => (timeout === undefined ? [] : [convertTimeout(timeout)]),
 };
@@ -122,6 +133,11 @@ function callMethod(request) {
   if (method === "repack") return tillerkv.tuple.pack(tillerkv.tuple.unpack(...request.arguments));
   if (method === "RunRecord") return new tillerkv.RunRecord();
   if (typeof target[method] !== "function") return target[method];
+  if (target instanceof tillerkv.CachedSnapshot) {
+    const [begin, end, limit, reverse] = request.arguments;
+    if (method === "getRange") return target.getRange(begin, end, { limit, reverse });
+    return target[method](...request.arguments);
+  }
   return target[method](...(ARGUMENT_CONVERTERS[method]?.(...request.arguments) ?? request.arguments));
 }
 
