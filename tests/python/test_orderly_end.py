@@ -59,6 +59,18 @@ def test_exit_finishes_submitted_calls(db, shared_cluster, client_id, cache_rang
     assert db.snapshot().get(b"count") == b"20"
 
 
+def test_exit_renews_a_manual_lease_until_its_calls_have_finished(db, shared_cluster, client_id):
+    statement = f"""
+database = tillerkv.connect("{shared_cluster.addresses}")
+lease = database.open_lease({client_id!r}, ttl=2, renew="manual")
+session = database.open_session({client_id!r}, lease=lease)
+session.submit(lambda tx: (time.sleep(5), increment(tx)))
+"""
+    result = run_script(SUBMIT_SCRIPT.format(addresses="", client_id=client_id, cache_ranges=[], statement=statement))
+    assert result.returncode == 0, result.stderr
+    assert db.snapshot().get(b"count") == b"1"
+
+
 @parametrize_cache
 @pytest.mark.parametrize("closes_session", [False, True])
 def test_block_raises_only_the_failures_of_discarded_futures(

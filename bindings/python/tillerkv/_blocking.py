@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Self, TypeVar
 
 from . import _common, _native, _ownership, _reachability, _submission
-from ._call_group import CallGroup, process_calls
+from ._call_group import CallGroup, manual_leases, process_calls
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun
@@ -416,7 +416,10 @@ class Database(_TransactionSource, _common.DatabaseBase):
         """Ends an older lease of that name. The new one ends after `ttl` seconds without a renewal."""
         opening = _native.open_lease(self._database, name, ttl, value, _ownership.is_manual_renewal(renew), timeout)
         try:
-            return OwnerLease(self._database, wait_for(opening.operation))
+            lease = wait_for(opening.operation)
+            if renew == "manual":
+                manual_leases.add(lease)
+            return OwnerLease(self._database, lease)
         except BaseException:
             opening.cancel()
             raise

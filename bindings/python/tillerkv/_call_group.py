@@ -1,15 +1,20 @@
 """Finishes the calls of `submit` at an orderly end, and reports the failures that nobody has retrieved."""
 
 import atexit
+import contextlib
 import itertools
 import logging
 import os
 import sys
 import threading
+import time
+import weakref
 
 from . import _native, _scheduler
+from ._errors import Error
 
 _MAX_REPORTED_ERRORS = 16
+_RENEWAL_INTERVAL = 0.02  # A fifth of the shortest TTL.
 
 _logger = logging.getLogger("tillerkv")
 
@@ -77,6 +82,9 @@ class CallGroup:
         if _scheduler.is_completion_thread():
             return
         for lock in self.lineage[0]._calls.copy():
+            while manual_leases and is_exiting() and lock.locked():
+                _renew_manual_leases()
+                time.sleep(_RENEWAL_INTERVAL)
             with lock:
                 pass
 
@@ -96,6 +104,14 @@ class CallGroup:
 process_calls = CallGroup(None)
 _registered_process_ids: set[int] = set()
 _exiting_process_ids: set[int] = set()
+manual_leases: "weakref.WeakSet[_native.OwnerLease]" = weakref.WeakSet()
+
+
+def _renew_manual_leases() -> None:
+    """The application cannot renew them during its exit, and their end would fence its last calls."""
+    for lease in list(manual_leases):
+        with contextlib.suppress(Error):
+            lease.renew()
 
 
 def is_exiting() -> bool:
