@@ -85,6 +85,11 @@ Result<std::vector<Fault>> parse_faults(std::istream& input, const BenchOptions&
     for (std::string address; words >> address;) {
       fault.failed_nodes.insert(std::ranges::find(options.addresses, address) - options.addresses.begin());
     }
+    if (!options.uses_owner_leases || !fault.failed_nodes.empty()) continue;
+    // Any actor of another node may be one that this fault has moved here.
+    for (std::size_t node = 0; node < options.addresses.size(); ++node) {
+      if (node != options.part_index % options.addresses.size()) fault.failed_nodes.insert(node);
+    }
   }
   std::ranges::sort(faults, {}, &Fault::time);
   return faults;
