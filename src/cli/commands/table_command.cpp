@@ -70,10 +70,17 @@ Result<std::string> read_directory_id(const Descriptor& directory, const std::st
   return fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
-// A tenth of the disk. A restart reads the whole log, which the upper limit keeps below a minute.
-std::size_t compute_default_log_retention(const std::string& log_directory) {
-  constexpr std::size_t kMaxRetentionBytes = std::size_t{32} << 30;
-  return std::min<std::size_t>(fs::space(log_directory).capacity / 10, kMaxRetentionBytes);
+// A tenth of a disk that also holds the rows, and a quarter of another one. The log's index takes about 100 bytes of
+// memory for each record, which counts as at least 4 KiB.
+std::size_t compute_default_log_retention(const std::string& log_directory, const std::string& data_directory) {
+  constexpr std::size_t kMaxBytesPerMemoryByte = 4;
+  struct stat log_status{};
+  struct stat data_status{};
+  const bool has_own_disk = ::stat(log_directory.c_str(), &log_status) == 0 &&
+                            ::stat(data_directory.c_str(), &data_status) == 0 &&
+                            log_status.st_dev != data_status.st_dev;
+  return std::min<std::size_t>(fs::space(log_directory).capacity / (has_own_disk ? 4 : 10),
+                               kMaxBytesPerMemoryByte * read_memory_limit_bytes());
 }
 
 constexpr std::string_view kOwnerPrefix = "owner-";
@@ -140,7 +147,8 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
                 options.log.storage.directory);
   }
   if (options.log.retention_bytes == 0)
-    options.log.retention_bytes = compute_default_log_retention(options.log.storage.directory);
+    options.log.retention_bytes =
+        compute_default_log_retention(options.log.storage.directory, arguments.data_directory);
   options.log.boot_id = read_boot_id();
   const Result<std::string> directory_id = read_directory_id(*log_lock, options.log.storage.directory);
   RETURN_IF_ERROR(directory_id);
@@ -179,7 +187,7 @@ void add_table_command(CLI::App& app) {
       ->check([](const std::string& path) { return path.empty() ? "" : check_local_path(path); });
   add_mebibytes_option(command, "--log-retention-mib", options.log.retention_bytes,
                        "Log that a log member keeps, so that absent servers can replay it")
-      ->default_str("a tenth of its disk, at most 32768");
+      ->default_str("a tenth of its disk, or a quarter of one without rows");
   command.add_flag("--accept-empty-log", arguments->accepts_empty_log,
                    "Start although --log-dir has changed and holds no log, because the old log is lost");
   command
