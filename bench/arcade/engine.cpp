@@ -156,11 +156,13 @@ Future<void> Engine::take_over_share(LeaseRecord ended, ListSessionsOptions shar
   const Result<std::vector<std::string>> client_ids = co_await client_->list_sessions(ended.id, share);
   const Result<std::optional<std::string>> progress = co_await progress_read;
   if (!client_ids || !progress) co_return std::unexpected(client_ids ? progress.error() : client_ids.error());
-  if (client_ids->empty()) co_return {};
+  const Instant progress_time = start_time_ + Duration(decode_integer(progress->value_or("")));
+  // That engine has finished its run. Its clock may be ahead of this one.
+  if (client_ids->empty() || progress_time >= arrival_end_) co_return {};
   std::vector<ActorId> actors;
   std::ranges::transform(*client_ids, std::back_inserter(actors), parse_client_id);
   Future<std::int64_t> claims = claim_actors(actors, decode_integer(ended.value));
-  track_task(generate_arrivals(std::move(actors), start_time_ + Duration(decode_integer(progress->value_or("")))));
+  track_task(generate_arrivals(std::move(actors), progress_time));
   const Result<std::int64_t> count = co_await claims;
   if (!count) co_return std::unexpected(count.error());
   observations_.takeovers.push_back({begin - start_time_, loop_.get_time() - start_time_, *count});
@@ -168,13 +170,14 @@ Future<void> Engine::take_over_share(LeaseRecord ended, ListSessionsOptions shar
 }
 
 Future<void> Engine::publish_progress() {
-  for (Instant now = loop_.get_time(); now < arrival_end_; now = loop_.get_time()) {
+  while (true) {
+    const Instant now = loop_.get_time();
     const Transaction transaction = client_->begin();
     (void)transaction.set(make_progress_key(lease_->get_id()), encode_integer((now - start_time_).count()));
     (void)co_await transaction.commit();
+    if (now >= arrival_end_) co_return {};
     (void)co_await client_->sleep_for(now + kProgressInterval - loop_.get_time());
   }
-  co_return {};
 }
 
 Future<void> Engine::generate_arrivals(std::vector<ActorId> actors, Instant begin) {
