@@ -42,6 +42,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [False elections](false-elections.md)
 - [Faults on real processes, and fuzzing](fault-tests.md)
 - [Flow control between the nodes and the leader](flow-control.md)
+- [One rule for the limits of a node](connection-budget.md)
 - [One handover rule](handover-rule.md)
 - [Health](health.md)
 - [A history check that takes no longer than its run](history-check-speed.md)

@@ -2,13 +2,15 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <deque>
 #include <map>
 #include <optional>
+#include <set>
+#include <vector>
 
 #include "client.pb.h"
 #include "common/time.h"
 #include "protocol/channel_server.h"
+#include "protocol/connection_budget.h"
 
 namespace tillerkv {
 
@@ -32,26 +34,28 @@ class AdmissionQueue {
     return Duration(std::chrono::milliseconds(request.timeout_ms())) / kAdmissionTimeoutDivisor;
   }
 
-  std::size_t get_read_count() const { return fresh_reads_.size() + stale_reads_.size(); }
-  std::size_t get_byte_count() const { return byte_count_; }
-  bool has_fresh_read() const { return !fresh_reads_.empty(); }
+  std::size_t get_read_count() const { return reads_.size(); }
+  std::size_t get_byte_count() const { return budget_.get_total().bytes; }
+  bool has_fresh_read() const { return reads_.size() > stale_reads_.size(); }
   // Returns how long the read that starts next has waited; Duration::max() if only stale reads wait.
   Duration get_queue_delay(Instant now) const;
 
-  void push_read(ChannelId channel_id, proto::ReadRequest request, Instant now);
+  // Returns the reads that exceed the ConnectionBudget: this one, or those that it has displaced.
+  std::vector<Read> push_read(ChannelId channel_id, proto::ReadRequest request, Instant now);
   // Call until it returns nothing, before pop_admitted_read.
   std::optional<Read> pop_expired_read(Instant now);
   // Returns the next read if `can_start` accepts it, with its timeout_ms reduced by the time that it has waited.
   std::optional<Read> pop_admitted_read(Instant now, Predicate can_start);
 
  private:
-  using StaleReads = std::multimap<Instant, Read>;
+  auto find_first_fresh_read() const { return reads_.upper_bound(last_stale_id_); }
+  Read take_read(std::uint64_t id);
 
-  Read extract_stale_read(StaleReads::iterator entry);
-
-  std::deque<Read> fresh_reads_;
-  StaleReads stale_reads_;  // By deadline.
-  std::size_t byte_count_ = 0;
+  std::map<std::uint64_t, Read> reads_;  // By ID, in arrival order.
+  std::uint64_t last_id_ = 0;
+  std::uint64_t last_stale_id_ = 0;
+  std::set<std::pair<Instant, std::uint64_t>> stale_reads_;  // Deadlines and IDs.
+  ConnectionBudget budget_{{.count = 65'536, .bytes = std::size_t{64} << 20}};
 };
 
 }  // namespace tillerkv

@@ -15,8 +15,6 @@ constexpr Duration kReleaseInterval = 1ms;
 constexpr Duration kAdmissionWindow = 250ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
-constexpr std::size_t kMaxDelayedCount = 65'536;
-constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 
 Result<void> relay_pins(const proto::Message& message, RowReader& rows) {
   const proto::PinRequest& request = message.pin_request();
@@ -131,15 +129,14 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
       (!delayed_reads_.has_fresh_read() && can_start_transaction(AdmissionQueue::get_max_delay(request)))) {
     return start_read(id, std::move(request));
   }
-  if (delayed_reads_.get_read_count() >= kMaxDelayedCount || delayed_reads_.get_byte_count() >= kMaxDelayedBytes) {
-    // A client that returned before the queue has moved would only be refused again.
-    return refuse_read(
-        id, request,
-        format_error(ErrorCode::overloaded, "{} transactions wait to start", delayed_reads_.get_read_count()),
-        std::min(delayed_reads_.get_queue_delay(loop_.get_time()), AdmissionQueue::get_max_delay(request)));
-  }
   count_probe("transaction_start_delayed");
-  delayed_reads_.push_read(id, std::move(request), loop_.get_time());
+  const Instant now = loop_.get_time();
+  for (const AdmissionQueue::Read& excess : delayed_reads_.push_read(id, std::move(request), now)) {
+    // A client that returned before the queue has moved would only be refused again.
+    refuse_read(excess.channel_id, excess.request,
+                format_error(ErrorCode::overloaded, "{} transactions wait to start", delayed_reads_.get_read_count()),
+                std::min(delayed_reads_.get_queue_delay(now), AdmissionQueue::get_max_delay(excess.request)));
+  }
   if (!release_timer_->is_pending()) release_timer_->start(kReleaseInterval);
 }
 

@@ -13,11 +13,6 @@ constexpr Duration kTickInterval = 50ms;
 constexpr Duration kProbeTickInterval = 10ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 500ms;
-// For each class of requests.
-constexpr std::size_t kMaxHeldCount = 65'536;
-constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
-// Beyond those limits, each connection may still have this many small requests of each class.
-constexpr std::size_t kGuaranteedCount = 8;
 // Of one connection. Further probes wait for credits, like other validations.
 constexpr std::size_t kMaxProbeCount = 256;
 constexpr std::size_t kMaxLookupCount = 1024;
@@ -44,13 +39,8 @@ CommitForwarder::CommitForwarder(EventLoop& loop, RowReader& rows, CommitPoint& 
       outcomes_(rows, known_point),
       send_timer_(loop.create_timer([this] { send_requests(); })),
       batch_timer_(loop.create_timer([this] { send_requests(); })),
-      tick_timer_(loop.create_timer([this] { handle_tick(); })) {}
-
-const CommitForwarder::Usage& CommitForwarder::get_usage(RequestClass request_class, ChannelId id) const {
-  static const Usage kEmptyUsage;
-  const auto& usages = get_queue(request_class).usages;
-  const auto entry = usages.find(id);
-  return entry == usages.end() ? kEmptyUsage : entry->second;
+      tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+  get_queue(RequestClass::commit).budget = ConnectionBudget(kMaxHeldCommits);
 }
 
 void CommitForwarder::activate_validation(std::uint64_t id) {
@@ -69,8 +59,9 @@ CommitForwarder::RequestClass CommitForwarder::classify_request(ChannelId id, co
   if (kind != proto::CommitRequest::VALIDATE || has_generation) return RequestClass::commit;
   // A probe that waited for a credit would make a backlogged node look as if it were cut off.
   const bool is_probe = header.has_flag(CommitHeader::is_probe);
-  return is_probe && get_usage(RequestClass::control, id).count < kMaxProbeCount ? RequestClass::control
-                                                                                 : RequestClass::validation;
+  return is_probe && get_queue(RequestClass::control).budget.get_usage(id).count < kMaxProbeCount
+             ? RequestClass::control
+             : RequestClass::validation;
 }
 
 void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id, proto::Message message) {
@@ -90,21 +81,10 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
     return answer_without_leader(*entry, *write_error_);
   }
   Queue& queue = get_queue(request_class);
-  const Usage& usage = get_usage(request_class, id);
-  const bool is_full = queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes;
-  // A commit of a session must not overtake the refused ones before it.
-  const bool is_guaranteed = !header.has_flag(CommitHeader::has_generation) && usage.count < kGuaranteedCount &&
-                             usage.bytes + bytes <= ValidationScheduler::kGuaranteedBytes;
-  const bool exceeds_share =
-      request_class != RequestClass::commit && (usage.count >= kMaxHeldCount / 2 || usage.bytes >= kMaxHeldBytes / 2);
-  if ((is_full && !is_guaranteed) || exceeds_share) {
-    // A sender that returned before the queue has moved would only be refused again.
-    const Duration queue_delay = now - entries_.front()->arrival_time;
-    return refuse_request(*entry,
-                          format_error(ErrorCode::overloaded, "the node holds {} commits of {} bytes", queue.held_count,
-                                       queue.held_bytes),
-                          std::min(queue_delay, (entry->deadline - now) / kAdmissionTimeoutDivisor));
-  }
+  const auto evict_request = [this](ChannelId, std::uint64_t victim_id) {
+    refuse_excess_request(*take_entry(victim_id));
+  };
+  if (!queue.budget.admit_request(id, bytes, evict_request)) return refuse_excess_request(*entry);
   const std::uint64_t entry_id = first_id_ + entries_.size();
   replace_commit_id(*entry->message.mutable_encoded_commit(), entry_id);
   entries_.push_back(std::move(entry));
@@ -113,11 +93,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   } else {
     queue.unsent_ids.push_back(entry_id);
   }
-  ++queue.held_count;
-  queue.held_bytes += bytes;
-  Usage& updated_usage = queue.usages[id];
-  ++updated_usage.count;
-  updated_usage.bytes += bytes;
+  queue.budget.add_request(id, entry_id, bytes);
   held_with_reads_count_ += has_reads;
   commits_since_start_ += has_reads;
   schedule_send();
@@ -203,10 +179,10 @@ void CommitForwarder::report_waiting_transactions(std::size_t count) {
 }
 
 void CommitForwarder::send_demand() {
-  const Queue& commits = get_queue(RequestClass::commit);
-  const Queue& validations = get_queue(RequestClass::validation);
-  const std::size_t count = commits.held_count + validations.held_count + std::exchange(waiting_transaction_count_, 0);
-  const std::size_t bytes = commits.held_bytes + validations.held_bytes;
+  const ConnectionBudget::Usage& commits = get_queue(RequestClass::commit).budget.get_total();
+  const ConnectionBudget::Usage& validations = get_queue(RequestClass::validation).budget.get_total();
+  const std::size_t count = commits.count + validations.count + std::exchange(waiting_transaction_count_, 0);
+  const std::size_t bytes = commits.bytes + validations.bytes;
   if (!sender_ || (count <= backlog_limit_ / kDemandReportDivisor && bytes <= credit_bytes_ / kDemandReportDivisor)) {
     return;
   }
@@ -248,12 +224,7 @@ std::unique_ptr<CommitForwarder::Entry> CommitForwarder::take_entry(std::uint64_
   if (!find_entry(id)) return nullptr;
   std::unique_ptr<Entry> entry = std::move(entries_[id - first_id_]);
   Queue& queue = get_queue(entry->request_class);
-  --queue.held_count;
-  queue.held_bytes -= entry->bytes;
-  if (const auto usage = queue.usages.find(entry->channel_id); usage != queue.usages.end()) {
-    usage->second.bytes -= entry->bytes;
-    if (--usage->second.count == 0) queue.usages.erase(usage);
-  }
+  queue.budget.remove_request(entry->channel_id, id);
   if (entry->request_class == RequestClass::validation) {
     validation_scheduler_.remove_validation(entry->channel_id, id, entry->bytes);
   }
@@ -293,7 +264,8 @@ void CommitForwarder::handle_tick() {
   }
   send_demand();
   if (entries_.empty()) return;
-  tick_timer_->start(get_queue(RequestClass::control).held_count > 0 ? kProbeTickInterval : kTickInterval);
+  tick_timer_->start(get_queue(RequestClass::control).budget.get_total().count > 0 ? kProbeTickInterval
+                                                                                   : kTickInterval);
   send_requests();
 }
 
@@ -322,7 +294,7 @@ void CommitForwarder::answer_without_leader(const Entry& entry, const Error& err
   const bool may_have_outcome =
       header.kind == proto::CommitRequest::GET_OUTCOME ||
       (header.kind == proto::CommitRequest::COMMIT && header.has_flag(CommitHeader::is_repeated));
-  if (!may_have_outcome || lookup_count_ >= kMaxLookupCount || lookup_bytes_ >= kMaxHeldBytes) {
+  if (!may_have_outcome || lookup_count_ >= kMaxLookupCount || lookup_bytes_ >= kMaxHeldCommits.bytes) {
     return refuse_request(entry, error);
   }
   const auto decoder = std::make_shared<CommitDecoder>();
@@ -340,6 +312,17 @@ void CommitForwarder::answer_without_leader(const Entry& entry, const Error& err
     *message.mutable_commit_reply() = std::move(*reply);
     send_reply(*copy, message);
   });
+}
+
+void CommitForwarder::refuse_excess_request(const Entry& entry) {
+  if (entry.is_abandoned) return;
+  const Instant now = loop_.get_time();
+  const ConnectionBudget::Usage& total = get_queue(entry.request_class).budget.get_total();
+  // A sender that returned before the queue has moved would only be refused again.
+  const Duration queue_delay = entries_.empty() ? Duration::zero() : now - entries_.front()->arrival_time;
+  refuse_request(entry,
+                 format_error(ErrorCode::overloaded, "the node holds {} commits of {} bytes", total.count, total.bytes),
+                 std::min(queue_delay, (entry.deadline - now) / kAdmissionTimeoutDivisor));
 }
 
 void CommitForwarder::refuse_request(const Entry& entry, const Error& error, Duration min_retry_delay) {
@@ -360,8 +343,8 @@ void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
 }
 
 bool CommitForwarder::can_start_transaction(std::size_t starting_count, Duration max_delay) const {
-  if (write_error_) return starting_count < kMaxHeldCount;
-  if (get_queue(RequestClass::commit).held_bytes >= kMaxHeldBytes / 2) return false;
+  if (write_error_) return starting_count < kMaxHeldCommits.count;
+  if (get_queue(RequestClass::commit).budget.get_total().bytes >= kMaxHeldCommits.bytes / 2) return false;
   const std::size_t backlog_count = held_with_reads_count_ + starting_count;
   if (!sender_) return backlog_count < std::max(backlog_limit_, kElectionBacklogCount);
   if (commits_since_start_ >= kMaxCommitsPerStart) return true;
@@ -370,7 +353,7 @@ bool CommitForwarder::can_start_transaction(std::size_t starting_count, Duration
 
 std::size_t CommitForwarder::get_held_count() const {
   std::size_t count = 0;
-  for (const Queue& queue : queues_) count += queue.held_count;
+  for (const Queue& queue : queues_) count += queue.budget.get_total().count;
   return count;
 }
 
@@ -383,8 +366,8 @@ void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {
   counters["commit_refusals_total"] = refused_count_;
   counters["commit_batches_total"] = batch_count_;
   for (const Queue& queue : queues_) {
-    counters["held_commits"] += queue.held_count;
-    counters["held_commit_bytes"] += queue.held_bytes;
+    counters["held_commits"] += queue.budget.get_total().count;
+    counters["held_commit_bytes"] += queue.budget.get_total().bytes;
   }
 }
 

@@ -3,10 +3,8 @@
 #include <array>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "node/backlog_model.h"
 #include "node/outcome_lookup.h"
@@ -15,6 +13,7 @@
 #include "node/validation_scheduler.h"
 #include "protocol/channel_server.h"
 #include "protocol/commit_encoding.h"
+#include "protocol/connection_budget.h"
 #include "protocol/conversions.h"
 #include "protocol/latency_histogram.h"
 
@@ -64,16 +63,12 @@ class CommitForwarder {
     bulk_activation,
     commit,  // All others.
   };
-  struct Usage {
-    std::size_t count = 0;
-    std::size_t bytes = 0;
-  };
+  static constexpr ConnectionBudget::Usage kMaxHeldCommits{.count = 65'536, .bytes = std::size_t{256} << 20};
   struct Queue {
     std::deque<std::uint64_t> unsent_ids;  // May include those of answered requests.
     SendWindow window;
-    std::size_t held_count = 0;
-    std::size_t held_bytes = 0;
-    std::map<ChannelId, Usage> usages;
+    // Each class but `commit` has half of its limit.
+    ConnectionBudget budget{{.count = kMaxHeldCommits.count / 2, .bytes = kMaxHeldCommits.bytes / 2}};
   };
   struct Entry {
     const ChannelServer* channels;
@@ -95,7 +90,6 @@ class CommitForwarder {
   };
 
   RequestClass classify_request(ChannelId id, const CommitHeader& header) const;
-  const Usage& get_usage(RequestClass request_class, ChannelId id) const;
   void activate_validation(std::uint64_t id);
   auto& get_queue(this auto& self, RequestClass request_class) {
     return self.queues_[std::to_underlying(request_class)];
@@ -112,6 +106,7 @@ class CommitForwarder {
   void expire_request(std::uint64_t id, Entry& entry);
   // Refuses a request that no leader can decide now, unless its outcome is stored.
   void answer_without_leader(const Entry& entry, const Error& error);
+  void refuse_excess_request(const Entry& entry);
   void refuse_request(const Entry& entry, const Error& error, Duration min_retry_delay = {});
   void send_reply(const Entry& entry, proto::Message& message);
   std::unique_ptr<Entry> take_entry(std::uint64_t id);

@@ -16,9 +16,6 @@ constexpr Duration kPollInterval = 1ms;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxTotalUnsentBytes = std::size_t{128} << 20;
 constexpr std::size_t kMinBacklogBytes = std::size_t{64} << 10;
-constexpr std::size_t kMaxWaitingCount = 65'536;  // Of one client.
-// Of all clients. One client can use half of it.
-constexpr std::size_t kMaxWaitingBytes = std::size_t{128} << 20;
 constexpr std::size_t kWaitingReadOverheadBytes = 256;
 constexpr std::size_t kRangeOverheadBytes = 128;
 
@@ -49,22 +46,23 @@ void ReadLimiter::read_rows(ChannelId id, RowQuery query, RowReader::Callback ca
   const Instant now = loop_.get_time();
   Client& client = clients_[id];
   const auto backlog = backlogs_.find(id);
-  const std::size_t waiting_count = backlog == backlogs_.end() ? 0 : backlog->second.reads.size();
-  if (waiting_count == 0 && can_start_read(id, client, now)) {
+  if ((backlog == backlogs_.end() || backlog->second.reads.empty()) && can_start_read(id, client, now)) {
     return start_read(id, client, std::move(query), std::move(callback));
   }
-  if (waiting_count >= kMaxWaitingCount || waiting_bytes_ >= kMaxWaitingBytes ||
-      (waiting_count > 0 && backlog->second.request_bytes >= kMaxWaitingBytes / 2)) {
-    return refuse_read(
-        callback, format_error(ErrorCode::overloaded, "reads of {} bytes wait for earlier replies", waiting_bytes_));
-  }
-  count_probe("client_read_delayed");
+  const auto refuse_excess_read = [this](RowReader::Callback& excess_callback) {
+    refuse_read(excess_callback, format_error(ErrorCode::overloaded, "reads of {} bytes wait for earlier replies",
+                                              waiting_budget_.get_total().bytes));
+  };
+  const auto evict_read = [&](ChannelId victim_id, std::uint64_t read_id) {
+    waiting_budget_.remove_request(victim_id, read_id);
+    refuse_excess_read(backlogs_.at(victim_id).reads.extract(read_id).mapped().callback);
+  };
   const std::size_t request_bytes = measure_query(query);
+  if (!waiting_budget_.admit_request(id, request_bytes, evict_read)) return refuse_excess_read(callback);
+  count_probe("client_read_delayed");
   const Instant deadline = now + query.timeout;
-  waiting_bytes_ += request_bytes;
-  Backlog& updated = update_backlog(id);
-  updated.request_bytes += request_bytes;
-  updated.reads.push_back({std::move(query), std::move(callback), deadline, request_bytes});
+  waiting_budget_.add_request(id, ++last_waiting_id_, request_bytes);
+  update_backlog(id).reads.try_emplace(last_waiting_id_, std::move(query), std::move(callback), deadline);
 }
 
 void ReadLimiter::handle_close(ChannelId id) { clients_.erase(id); }
@@ -72,7 +70,7 @@ void ReadLimiter::handle_close(ChannelId id) { clients_.erase(id); }
 bool ReadLimiter::is_backlogged(ChannelId id) const {
   const auto backlog = backlogs_.find(id);
   if (backlog == backlogs_.end() || backlog->second.reads.empty()) return false;
-  const WaitingRead& oldest = backlog->second.reads.front();
+  const WaitingRead& oldest = backlog->second.reads.begin()->second;
   return loop_.get_time() - (oldest.deadline - oldest.query.timeout) >= kPeriod;
 }
 
@@ -85,34 +83,18 @@ bool ReadLimiter::can_start_read(ChannelId id, Client& client, Instant now) cons
   const Channel* channel = channels_.find_channel(id);
   const std::size_t unsent_bytes = channel ? channel->get_queued_bytes() : 0;
   return (client.current_count + client.previous_count) * client.expected_reply_bytes + unsent_bytes < kWindowBytes &&
-         client.request_bytes < kWindowBytes && !exceeds_share(client) &&
+         client.request_bytes < kWindowBytes &&
          (unsent_bytes < kMinBacklogBytes || unsent_bytes_ < kMaxTotalUnsentBytes / 2);
-}
-
-// The last quarter of what the store accepts is divided equally among the clients.
-bool ReadLimiter::exceeds_share(const Client& client) const {
-  const auto exceeds_limit = [this](std::size_t usage, std::size_t total_usage, std::size_t limit) {
-    return total_usage >= limit / 4 * 3 && usage * clients_.size() >= limit / 4;
-  };
-  return exceeds_limit(client.request_count, request_count_, RowReader::kMaxPendingCount) ||
-         exceeds_limit(client.request_bytes, request_bytes_, RowReader::kMaxPendingBytes);
 }
 
 void ReadLimiter::start_read(ChannelId id, Client& client, RowQuery&& query, RowReader::Callback&& callback) {
   ++client.current_count;
   const std::size_t request_bytes = measure_query(query);
-  ++client.request_count;
   client.request_bytes += request_bytes;
-  ++request_count_;
-  request_bytes_ += request_bytes;
+  query.connection_id = id;
   rows_.read_rows(std::move(query), [this, id, request_bytes, period_index = client.period_index,
                                      callback = std::move(callback)](Result<RowSet>& rows) mutable {
-    --request_count_;
-    request_bytes_ -= request_bytes;
-    if (const auto entry = clients_.find(id); entry != clients_.end()) {
-      --entry->second.request_count;
-      entry->second.request_bytes -= request_bytes;
-    }
+    if (const auto entry = clients_.find(id); entry != clients_.end()) entry->second.request_bytes -= request_bytes;
     handle_reply(id, period_index, rows, callback);
   });
 }
@@ -156,12 +138,11 @@ void ReadLimiter::release_reads() {
     const ChannelId id = entry->first;
     Backlog& backlog = update_backlog(id);
     const auto client = clients_.find(id);
-    for (; !backlog.reads.empty(); backlog.reads.pop_front()) {
-      WaitingRead& read = backlog.reads.front();
+    for (; !backlog.reads.empty(); backlog.reads.erase(backlog.reads.begin())) {
+      auto& [read_id, read] = *backlog.reads.begin();
       const bool is_abandoned = client == clients_.end() || read.deadline <= now;
       if (!is_abandoned && !can_start_read(id, client->second, now)) break;
-      waiting_bytes_ -= read.request_bytes;
-      backlog.request_bytes -= read.request_bytes;
+      waiting_budget_.remove_request(id, read_id);
       if (is_abandoned) {
         refuse_read(read.callback,
                     format_error(ErrorCode::overloaded, "the read waited for earlier replies for timeout_ms={}",

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "protocol/channel_server.h"
+#include "protocol/connection_budget.h"
 #include "store/row_reader.h"
 
 namespace tillerkv {
@@ -28,7 +28,6 @@ class ReadLimiter {
     RowQuery query;
     RowReader::Callback callback;
     Instant deadline;
-    std::size_t request_bytes;
   };
 
   struct Client {
@@ -39,19 +38,15 @@ class ReadLimiter {
     std::int64_t period_index = 0;
     std::size_t current_count = 0;
     std::size_t previous_count = 0;
-    // Of all reads in flight.
-    std::size_t request_count = 0;
-    std::size_t request_bytes = 0;
+    std::size_t request_bytes = 0;  // Of all reads in flight.
   };
 
   struct Backlog {
-    std::deque<WaitingRead> reads;
-    std::size_t request_bytes = 0;
-    std::size_t unsent_bytes = 0;  // At the last poll or reply.
+    std::map<std::uint64_t, WaitingRead> reads;  // By ID, in arrival order.
+    std::size_t unsent_bytes = 0;                // At the last poll or reply.
   };
 
   bool can_start_read(ChannelId id, Client& client, Instant now) const;
-  bool exceeds_share(const Client& client) const;
   void start_read(ChannelId id, Client& client, RowQuery&& query, RowReader::Callback&& callback);
   void handle_reply(ChannelId id, std::int64_t period_index, Result<RowSet>& rows, RowReader::Callback& callback);
   Backlog& update_backlog(ChannelId id);
@@ -63,11 +58,8 @@ class ReadLimiter {
   std::map<ChannelId, Client> clients_;
   // Of the clients with waiting reads or many unsent bytes.
   std::map<ChannelId, Backlog> backlogs_;
-  // Of all clients' reads in flight.
-  std::size_t request_count_ = 0;
-  std::size_t request_bytes_ = 0;
-
-  std::size_t waiting_bytes_ = 0;
+  ConnectionBudget waiting_budget_{{.count = 65'536, .bytes = std::size_t{64} << 20}};
+  std::uint64_t last_waiting_id_ = 0;
   std::size_t unsent_bytes_ = 0;
   std::unique_ptr<Timer> timer_;
 };

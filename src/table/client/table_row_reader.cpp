@@ -38,11 +38,14 @@ Result<RowSet> take_rows(proto::ReadReply& reply) {
 }  // namespace
 
 void TableRowReader::read_rows(RowQuery query, Callback callback) {
-  open_router().read_rows(encode_query(std::move(query)),
-                          [callback = std::move(callback)](proto::ReadReply& reply) mutable {
-                            Result<RowSet> rows = take_rows(reply);
-                            callback(rows);
-                          });
+  const std::uint64_t connection_id = query.connection_id;
+  open_router().read_rows(
+      encode_query(std::move(query)),
+      [callback = std::move(callback)](proto::ReadReply& reply) mutable {
+        Result<RowSet> rows = take_rows(reply);
+        callback(rows);
+      },
+      connection_id);
 }
 
 }  // namespace tillerkv

@@ -1,6 +1,4 @@
 // What many connections together can take from a node's other clients.
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "protocol/link.h"
@@ -99,8 +97,7 @@ class ManyShardsTest : public ManyConnectionsTest {
   }
 };
 
-// Expected failure. See journal/bugs/split-reads-fill-node.md.
-TEST_F(ManyShardsTest, ExpectedFailureUnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient) {
+TEST_F(ManyShardsTest, UnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient) {
   intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
     return frame.service == Service::shard && frame.payload.contains("unanswered");
   });
@@ -115,7 +112,7 @@ TEST_F(ManyShardsTest, ExpectedFailureUnansweredReadsOfSeveralShardsLeaveSpaceFo
   ASSERT_GE(part_count, 3);
   send_copies(create_read("unanswered"), 1030 / part_count + 1, 64);
   const proto::Message reply = require_value(wait_for(send_request(get_follower(), create_read(""))));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.read_reply().error().message(), ""), "pending");
+  EXPECT_EQ(reply.read_reply().error().message(), "");
 }
 
 proto::Message create_commit_message() {
@@ -131,10 +128,9 @@ TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForOtherClient) {
   EXPECT_EQ(submit_behind_backlog(create_commit_message()), "");
 }
 
-// Expected to fail: beyond the limit of held commits, a connection gets only 4 KiB.
-TEST_F(ManyConnectionsTest, ExpectedFailureHeldCommitsLeaveSpaceForLargeCommit) {
+TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForLargeCommit) {
   const std::string error_message = submit_behind_backlog(create_commit_message(), std::string(10'000, 'x'));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_message, ""), "the node holds");
+  EXPECT_EQ(error_message, "");
 }
 
 TEST_F(ManyConnectionsTest, WatchesLeaveSpaceForOtherClient) {

@@ -23,5 +23,15 @@ TEST(AdmissionQueueTest, StaleReadYieldsToNewerReadsAndExpiresAtItsDeadline) {
   EXPECT_EQ(queue.get_byte_count(), 0);
 }
 
+TEST(AdmissionQueueTest, FullQueueDisplacesNewestReadOfOtherConnection) {
+  AdmissionQueue queue;
+  proto::ReadRequest request;
+  for (request.set_id(1); queue.push_read(1, request, Instant()).empty();) request.set_id(request.id() + 1);
+  const std::vector<AdmissionQueue::Read> excess_reads = queue.push_read(2, request, Instant());
+  ASSERT_EQ(excess_reads.size(), 1);
+  EXPECT_EQ(excess_reads[0].channel_id, 1);
+  EXPECT_EQ(excess_reads[0].request.id(), request.id() - 1);
+}
+
 }  // namespace
 }  // namespace tillerkv

@@ -6,6 +6,7 @@
 #include <queue>
 
 #include "common/test_hooks.h"
+#include "protocol/connection_budget.h"
 #include "protocol/lost_ranges.h"
 #include "protocol/pins.h"
 #include "table/client/reads/endpoint_pool.h"
@@ -52,6 +53,12 @@ class HedgeBudget {
   double tokens_ = kCapacity;
 };
 
+std::size_t count_request_bytes(const proto::ReadRequest& request) {
+  std::size_t bytes = request.keys().size();
+  for (const auto& range : request.ranges()) bytes += range.begin().size() + range.end().size();
+  return bytes;
+}
+
 proto::ReadReply create_error_reply(const Error& error) {
   proto::ReadReply reply;
   encode_error(error, *reply.mutable_error());
@@ -79,16 +86,17 @@ class ReadRouter::Implementation {
     maintenance_timer_->start(Duration::zero());
   }
 
-  void read_rows(proto::ReadRequest&& request, Callback&& callback) {
-    if (reads_.size() >= options_.max_pending_count || pending_bytes_ >= options_.max_pending_bytes) {
-      count_probe("read_router_overloaded");
-      rejected_callbacks_.push_back(std::move(callback));
-      return rejection_timer_->start(Duration::zero());
+  void read_rows(proto::ReadRequest&& request, Callback&& callback, std::uint64_t connection_id = 0) {
+    const auto evict_read = [this](std::uint64_t /*connection_id*/, std::uint64_t id) {
+      reject_read(std::move(remove_read(*find_read(id))->callback));
+    };
+    if (!budget_.admit_request(connection_id, count_request_bytes(request), evict_read)) {
+      return reject_read(std::move(callback));
     }
     hedge_budget_.add_read();
     const Instant now = loop_.get_time();
     const Duration timeout = request.timeout_ms() ? std::chrono::milliseconds(request.timeout_ms()) : kDefaultTimeout;
-    start_read(std::move(request), std::move(callback), now + timeout, now);
+    start_read(std::move(request), std::move(callback), connection_id, now + timeout, now);
   }
 
   void pin_version(Version version) {
@@ -106,7 +114,7 @@ class ReadRouter::Implementation {
     std::uint64_t id = 0;
     proto::Message message;
     Callback callback;
-    std::size_t request_bytes = 0;
+    std::uint64_t connection_id = 0;
     Instant start_time;
     Instant deadline;
     Instant check_time;
@@ -120,23 +128,29 @@ class ReadRouter::Implementation {
     Instant refusal_time;
   };
 
-  void start_read(proto::ReadRequest&& request, Callback&& callback, Instant deadline, Instant now) {
+  void reject_read(Callback&& callback) {
+    count_probe("read_router_overloaded");
+    rejected_callbacks_.push_back(std::move(callback));
+    rejection_timer_->start(Duration::zero());
+  }
+
+  void start_read(proto::ReadRequest&& request, Callback&& callback, std::uint64_t connection_id, Instant deadline,
+                  Instant now) {
     const std::uint64_t id = ++last_id_;
     Read& read = *(reads_[id] = std::make_unique<Read>());
     read.id = id;
     read.callback = std::move(callback);
     read.start_time = now;
     read.deadline = deadline;
-    read.request_bytes = request.keys().size();
-    for (const auto& range : request.ranges()) read.request_bytes += range.begin().size() + range.end().size();
-    pending_bytes_ += read.request_bytes;
+    read.connection_id = connection_id;
+    budget_.add_request(connection_id, id, count_request_bytes(request));
     request.set_id(id);
     *read.message.mutable_read_request() = std::move(request);
     if (route_read(read, now) && !send_read(read, now)) schedule_retry(read, now);
   }
 
   std::unique_ptr<Read> remove_read(const Read& read) {
-    pending_bytes_ -= read.request_bytes;
+    budget_.remove_request(read.connection_id, read.id);
     return std::move(reads_.extract(read.id).mapped());
   }
 
@@ -198,7 +212,7 @@ class ReadRouter::Implementation {
         merge->split.discard_replies();
         std::exchange(merge->callback, nullptr)(result);
       };
-      start_read(std::move(part), std::move(callback), deadline, now);
+      start_read(std::move(part), std::move(callback), read->connection_id, deadline, now);
     }
   }
 
@@ -217,13 +231,14 @@ class ReadRouter::Implementation {
   void discover_version(std::unique_ptr<Read> read, Instant now) {
     count_probe("read_version_discovered");
     const Instant deadline = read->deadline;
+    const std::uint64_t connection_id = read->connection_id;
     Callback callback = [this, read = std::move(read)](proto::ReadReply& reply) {
       if (reply.has_error()) return read->callback(reply);
       *read->message.mutable_read_request()->mutable_known_point() = reply.known_point();
-      start_read(std::move(*read->message.mutable_read_request()), std::move(read->callback), read->deadline,
-                 loop_.get_time());
+      start_read(std::move(*read->message.mutable_read_request()), std::move(read->callback), read->connection_id,
+                 read->deadline, loop_.get_time());
     };
-    start_read({}, std::move(callback), deadline, now);
+    start_read({}, std::move(callback), connection_id, deadline, now);
   }
 
   // Returns false if every open endpoint was tried in this round.
@@ -386,7 +401,7 @@ class ReadRouter::Implementation {
   // An entry is obsolete unless its time is the check_time of a pending read.
   std::priority_queue<Check, std::vector<Check>, std::greater<>> checks_;
   std::vector<Callback> rejected_callbacks_;
-  std::size_t pending_bytes_ = 0;
+  ConnectionBudget budget_{{.count = options_.max_pending_count, .bytes = options_.max_pending_bytes}};
   std::size_t held_reply_bytes_ = 0;  // Of the parts of unfinished split reads.
   std::uint64_t last_id_ = 0;
   std::uint64_t tick_count_ = 0;
@@ -404,8 +419,8 @@ ReadRouter::ReadRouter(EventLoop& loop, const ReplicaDiscovery& directory, const
 
 ReadRouter::~ReadRouter() = default;
 
-void ReadRouter::read_rows(proto::ReadRequest request, Callback callback) {
-  implementation_->read_rows(std::move(request), std::move(callback));
+void ReadRouter::read_rows(proto::ReadRequest request, Callback callback, std::uint64_t connection_id) {
+  implementation_->read_rows(std::move(request), std::move(callback), connection_id);
 }
 
 void ReadRouter::pin_version(Version version) { implementation_->pin_version(version); }
