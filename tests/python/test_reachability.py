@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import contextvars
+import copy
 import functools
 import gc
 import logging.handlers
@@ -410,3 +411,10 @@ def test_call_after_the_commit_raises_and_the_earlier_writes_stand(db, shared_cl
 
     run_with_database(shared_cluster, call_late)
     assert [key for key, _ in db.snapshot().get_range(b"a", b"z")] == [b"debit"]
+
+
+def test_copy_of_handle_counts_as_reference(db):
+    copies = []
+    with pytest.raises(tillerkv.Error, match="weakref.proxy"):
+        db.run(lambda tx: (tx.set(b"debit", b"1"), copies.append(copy.copy(tx))))
+    assert db.snapshot().get(b"debit") is None

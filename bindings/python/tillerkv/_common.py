@@ -230,6 +230,10 @@ class TransactionBase(ReaderBase):
         # Other code can run between the end of the caller's code and the start of the commit.
         self._has_ended = False
 
+    def __copy__(self) -> "TransactionBase":
+        """A second handle would evade the check of reachability."""
+        return self
+
     @property
     def snapshot_version(self) -> int | None:
         """None until a read has chosen the snapshot."""
