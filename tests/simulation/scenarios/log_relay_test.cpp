@@ -15,6 +15,8 @@ class LogRelayTest : public Scenario {
   void start_load(int member_count = 3) {
     options.table_count = options.log_member_count = member_count;
     options.network_latency = {.minimum = kOneWayDelay, .maximum = kOneWayDelay};
+    // The tests compare highest latencies. With random syncs, those depend on the sample and on the number of members.
+    options.sync_latency = {.minimum = 500us, .maximum = 500us};
     options.node.store.min_relay_bytes_per_second = 500'000;
     start_cluster(options, /*has_workload=*/false);
     database_ = connect_client(get_follower());
