@@ -20,11 +20,13 @@ struct PrefixRestorePlan {
   KeySummary deleted;
   KeySummary created;
   KeySummary unchanged;
-  // Each transaction replaces the keys from the end of the previous one, or from the prefix, up to its own end. There
-  // is none if nothing differs, because a write could undo a concurrent trade.
-  std::vector<std::string> transaction_ends;
+  TransferTotals totals;  // Of the backup's rows.
+  bool has_lost_range = false;
 
-  bool has_changes() const { return overwritten.key_count + deleted.key_count + created.key_count > 0; }
+  // Otherwise nothing is written, because a write could undo a concurrent trade.
+  bool has_changes() const {
+    return has_lost_range || overwritten.key_count + deleted.key_count + created.key_count > 0;
+  }
 };
 
 // Checks the files that overlap `prefix`, and reads the cluster's rows. Changes nothing.
@@ -32,7 +34,7 @@ Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const st
                                               const BackupDirectory& directory, const proto::BackupManifest& manifest,
                                               const TransferOptions& options);
 
-// Moves the cluster's version above the backup's, then commits the transactions of `plan` in key order.
+// Moves the cluster's version above the backup's, then replaces the rows in one commit.
 Result<RestoreResult> restore_prefix(const Database& database, const PrefixRestorePlan& plan,
                                      const BackupDirectory& directory, const proto::BackupManifest& manifest,
                                      const TransferOptions& options);

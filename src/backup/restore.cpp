@@ -8,14 +8,15 @@
 #include "client/raw_client.h"
 #include "common/keys.h"
 #include "leader/outcomes/client_record.h"
-#include "protocol/operations.h"
+#include "leader/ownership/lease_table.h"
+#include "protocol/rows.h"
 
 namespace tillerkv {
 namespace {
 
 using Restore = proto::AdminRequest::Restore;
 
-constexpr std::size_t kRequestBytes = std::size_t{256} << 10;
+constexpr std::uint64_t kSampleKeyCount = 30'000;
 constexpr Duration kBeginRetryDelay = 50ms;
 
 class ClusterLoader {
@@ -39,26 +40,13 @@ class ClusterLoader {
     }
   }
 
-  // Thread-safe.
-  Result<void> load_file(const BackupDirectory& directory, const proto::BackupFile& file, Transfer& transfer) {
-    std::string mutations;
-    std::uint64_t row_count = 0;
-    const auto send_rows = [&]() -> Result<void> {
-      // A mutation is a row and one byte for its type.
-      const TransferTotals totals{row_count, mutations.size() - row_count};
-      row_count = 0;
-      proto::CommitRequest request = create_restore_request(Restore::WRITE, manifest_);
-      request.set_mutations(std::exchange(mutations, {}));
-      RETURN_IF_ERROR(client_.send_commit(std::move(request)).wait());
-      return transfer.add_progress(totals);
-    };
-    RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) {
-      append_mutation(mutations, {MutationType::set, key, value});
-      if (key.starts_with(kClientRecordPrefix)) record_session_end(value);
-      ++row_count;
-      return mutations.size() >= kRequestBytes ? send_rows() : Result<void>();
-    }));
-    return mutations.empty() ? Result<void>() : send_rows();
+  // Thread-safe. A client row that cannot be decoded opens no session.
+  Result<void> record_session_end(std::string_view key, std::string_view value) {
+    if (!key.starts_with(kClientRecordPrefix)) return {};
+    const Result<ClientRecord> record = ClientRecord::decode_row(value);
+    const std::lock_guard lock(mutex_);
+    if (record) max_session_end_ = std::max(max_session_end_, record->get_session_end());
+    return {};
   }
 
   Result<Version> finish_restore() const {
@@ -70,13 +58,6 @@ class ClusterLoader {
   }
 
  private:
-  // A row that cannot be decoded opens no session.
-  void record_session_end(std::string_view client_row) {
-    const Result<ClientRecord> record = ClientRecord::decode_row(client_row);
-    const std::lock_guard lock(mutex_);
-    if (record) max_session_end_ = std::max(max_session_end_, record->get_session_end());
-  }
-
   // Skips the sequences that the backup's cluster can have assigned since the backup. The count is random, so that two
   // restores of one backup differ too.
   std::uint64_t draw_session_sequence_floor() const {
@@ -107,8 +88,43 @@ class ClusterLoader {
   const proto::BackupManifest& manifest_;
   Duration timeout_;
   std::mutex mutex_;
-  std::uint64_t max_session_end_ = kSessionSequenceBase;  // Of the loaded client rows.
+  std::uint64_t max_session_end_ = kSessionSequenceBase;  // Of the backup's client rows.
 };
+
+// Returns the packed rows that a restore of `range` takes from `file`.
+Result<std::string> read_restored_rows(const BackupDirectory& directory, const proto::BackupFile& file,
+                                       const KeyRange& range) {
+  std::string rows;
+  RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) {
+    if (rows.empty()) rows.reserve(file.payload_bytes());
+    if (range.begin <= key && key < range.end) append_restored_row(rows, key, value);
+    return Result<void>();
+  }));
+  return rows;
+}
+
+// `files` are the ascending ones that overlap `range`.
+ImportPlan plan_import(const proto::BackupManifest& manifest, std::span<const proto::BackupFile* const> files,
+                       const KeyRange& range) {
+  ImportPlan plan{.job_name = derive_job_name("restore", range),
+                  .range = range,
+                  .replaces_rows = range.end <= kSystemKeyBegin,
+                  .fingerprint = manifest.backup_id(),
+                  .first_key = range.begin,
+                  .last_key = range.end,
+                  .sampled_bytes = 1};
+  const auto count_bytes = [&](const proto::BackupFile* file) {
+    return range.begin <= file->begin() && file->end() <= range.end ? file->payload_bytes() : 0;
+  };
+  for (const proto::BackupFile* file : files) plan.sampled_bytes += count_bytes(file);
+  const std::uint64_t bytes_per_key = plan.sampled_bytes / std::min(kSampleKeyCount, 16 * files.size()) + 1;
+  std::uint64_t end_offset = 0;
+  for (const proto::BackupFile* file : files) {
+    end_offset += count_bytes(file);
+    plan.sample_keys.resize(end_offset / bytes_per_key, file->begin());
+  }
+  return plan;
+}
 
 }  // namespace
 
@@ -123,29 +139,52 @@ proto::CommitRequest create_restore_request(Restore::Step step, const proto::Bac
 }
 
 Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                           const TransferOptions& options) {
+                           const TransferOptions& options, const BackupDirectory::RowVisitor& visit_row) {
   // The rate limit protects the cluster, which this phase does not use.
   TransferOptions unlimited_options = options;
   unlimited_options.max_bytes_per_second = 0;
   Transfer transfer(unlimited_options, "verified", get_manifest_totals(manifest).byte_count);
   return transfer.run_tasks(manifest.files_size(), [&](std::size_t index) -> Result<void> {
     const proto::BackupFile& file = manifest.files(static_cast<int>(index));
-    RETURN_IF_ERROR(directory.read_rows(file, [](std::string_view, std::string_view) { return Result<void>(); }));
+    RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) {
+      return visit_row ? visit_row(key, value) : Result<void>();
+    }));
     return transfer.add_progress({file.row_count(), file.payload_bytes()});
   });
 }
 
+Result<Version> import_backup_range(const Database& database, const KeyRange& range, const BackupDirectory& directory,
+                                    const proto::BackupManifest& manifest, const TransferOptions& options) {
+  std::vector<const proto::BackupFile*> files;
+  std::uint64_t file_bytes = 0;
+  for (const proto::BackupFile& file : manifest.files()) {
+    if (file.begin() < range.end && range.begin < file.end()) file_bytes += files.emplace_back(&file)->payload_bytes();
+  }
+  const ImportPlan plan = plan_import(manifest, files, range);
+  // In key order, all threads would write to the same three servers.
+  std::ranges::sort(files, {}, &proto::BackupFile::checksum);
+  const auto produce_sorted_runs = [&](Transfer& transfer, const SortedRunSink& sink) {
+    return transfer.run_tasks(files.size(), [&](std::size_t index) -> Result<void> {
+      Result<std::string> rows = read_restored_rows(directory, *files[index], range);
+      RETURN_IF_ERROR(rows);
+      return sink(index, std::move(*rows));
+    });
+  };
+  Result<ImportResult> result = import_part(database, plan, {file_bytes, produce_sorted_runs}, options);
+  RETURN_IF_ERROR(result);
+  return result->version;
+}
+
 Result<RestoreResult> restore_cluster(const Database& database, const BackupDirectory& directory,
                                       const proto::BackupManifest& manifest, const TransferOptions& options) {
-  RETURN_IF_ERROR(verify_backup(directory, manifest, options));
   ClusterLoader loader(database, manifest, options.request_timeout);
+  RETURN_IF_ERROR(
+      verify_backup(directory, manifest, options, std::bind_front(&ClusterLoader::record_session_end, &loader)));
   RETURN_IF_ERROR(loader.begin_restore());
-  Transfer transfer(options, "restored", get_manifest_totals(manifest).byte_count);
-  const Result<void> loaded = transfer.run_tasks(manifest.files_size(), [&](std::size_t index) {
-    return loader.load_file(directory, manifest.files(static_cast<int>(index)), transfer);
-  });
-  const Result<Version> version = loaded ? loader.finish_restore() : std::unexpected(loaded.error());
-  if (version) return RestoreResult{transfer.get_totals(), *version};
+  Result<Version> version =
+      import_backup_range(database, {"", std::string(kKeySpaceEnd)}, directory, manifest, options);
+  if (version) version = loader.finish_restore();
+  if (version) return RestoreResult{get_manifest_totals(manifest), *version};
   return make_error(version.error().code, "{}; the restore may be incomplete: repeat this command",
                     version.error().message);
 }

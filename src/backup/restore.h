@@ -3,7 +3,7 @@
 
 #include "backup/backup_directory.h"
 #include "client.pb.h"
-#include "import/transfer.h"
+#include "import/import.h"
 #include "tillerkv/database.h"
 
 namespace tillerkv {
@@ -17,8 +17,13 @@ struct RestoreResult {
 proto::CommitRequest create_restore_request(proto::AdminRequest::Restore::Step step,
                                             const proto::BackupManifest& manifest);
 
+// `visit_row`, if any, is called from several threads.
 Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                           const TransferOptions& options);
+                           const TransferOptions& options, const BackupDirectory::RowVisitor& visit_row = {});
+
+// Replaces the rows of `range` by those of the backup, in one import.
+Result<Version> import_backup_range(const Database& database, const KeyRange& range, const BackupDirectory& directory,
+                                    const proto::BackupManifest& manifest, const TransferOptions& options);
 
 // Loads the backup into a cluster that is empty, or holds an incomplete restore of the same backup. The cluster refuses
 // reads and commits from before the first row until after the last. Needs the admin role.

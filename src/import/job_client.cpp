@@ -25,6 +25,22 @@ Future<void> wait_for_all(std::vector<Future<void>> futures) {
   co_return first_result;
 }
 
+Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, KeyRange range) {
+  proto::CommitRequest query;
+  query.set_kind(proto::CommitRequest::ADMIN);
+  query.mutable_admin()->mutable_import_step()->set_step(proto::ImportRequest::QUERY);
+  Result<proto::CommitReply> reply = co_await client.send_commit(std::move(query));
+  CO_RETURN_IF_ERROR(reply);
+  std::vector<KeyRange> ranges = {range};
+  for (const proto::KeyRange& lost : reply->import_state().lost_ranges()) {
+    if (lost.end() <= range.begin || lost.begin() >= range.end) continue;
+    ranges.back().end = lost.begin();
+    ranges.push_back({lost.end(), range.end});
+  }
+  std::erase_if(ranges, [](const KeyRange& part) { return part.begin >= part.end; });
+  co_return ranges;
+}
+
 JobClient::JobClient(const Database& database, proto::ImportJob job, Duration timeout)
     : client_(database, timeout), core_(client_.get_core()), job_(std::move(job)), timeout_(timeout) {}
 

@@ -25,6 +25,9 @@ class ClientCore;
 // Yields the first error, once all `futures` have completed.
 Future<void> wait_for_all(std::vector<Future<void>> futures);
 
+// Yields the ascending parts of `range` that are not lost.
+Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, KeyRange range);
+
 // The requests of one import job, to the leader and to the table servers. It must outlive its futures. Except where
 // stated, call it on the client's loop, where every future completes.
 class JobClient {

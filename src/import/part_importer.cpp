@@ -106,16 +106,16 @@ Future<void> PartImporter::reserve_range() {
 
 // Fails with invalid_argument if it finds a row.
 Future<void> PartImporter::check_range_is_empty() {
-  const std::shared_ptr<const proto::ImportReply> state = client_.get_state();
-  std::vector<KeyRange> ranges = {plan_.range};
-  for (const proto::KeyRange& lost : state->lost_ranges()) {
-    if (lost.end() <= plan_.range.begin || lost.begin() >= plan_.range.end) continue;
-    ranges.back().end = lost.begin();
-    ranges.push_back({lost.end(), plan_.range.end});
+  // A full restore has found the cluster empty, and has made it refuse all reads and commits since.
+  if (plan_.range.end > kSystemKeyBegin) {
+    if (client_.get_state()->job().state() != proto::ImportJob::PUBLISHED) co_return {};
+    co_return make_error(ErrorCode::invalid_argument, "the cluster is not empty: it holds the rows of a backup");
   }
+  Result<std::vector<KeyRange>> ranges = co_await list_readable_ranges(client_.get_raw_client(), plan_.range);
+  CO_RETURN_IF_ERROR(ranges);
   Result<Version> version = co_await client_.get_raw_client().confirm_version();
   CO_RETURN_IF_ERROR(version);
-  for (KeyRange& range : ranges) {
+  for (KeyRange& range : *ranges) {
     while (range.begin < range.end) {
       Result<proto::RangeReply> page = co_await client_.get_raw_client().read_page(*version, range, /*limit=*/1);
       CO_RETURN_IF_ERROR(page);

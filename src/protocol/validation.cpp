@@ -12,7 +12,7 @@
 namespace tillerkv {
 namespace {
 
-// Of an ADMIN request, without the rows of a restore.
+// Of an ADMIN request, without the step of an import.
 constexpr std::size_t kMaxAdminRequestBytes = 16'384;
 
 Result<void> validate_size(std::string_view name, std::size_t size, std::size_t limit) {
@@ -127,21 +127,7 @@ Result<void> validate_restore(const proto::CommitRequest& request) {
     return make_error(ErrorCode::invalid_argument, "session_sequence_floor {} is not below {}",
                       restore.session_sequence_floor(), kMaxSessionSequence);
   }
-  Result<void> result = validate_size("transaction", request.mutations().size(), kMaxTransactionBytes);
-  std::size_t row_count = 0;
-  std::size_t system_row_count = 0;
-  bool has_only_sets = true;
-  const bool is_well_formed = visit_mutations(request.mutations(), [&](const Mutation& mutation) {
-    ++row_count;
-    system_row_count += mutation.key >= kSystemKeyBegin;
-    has_only_sets &= mutation.type == MutationType::set;
-    if (result) result = validate_restored_row(mutation.key, mutation.operand);
-  });
-  if (!is_well_formed || !has_only_sets || (system_row_count != 0 && system_row_count != row_count)) {
-    return make_error(ErrorCode::protocol_error, "a restore request must set either user rows or system rows");
-  }
-  RETURN_IF_ERROR(result);
-  return validate_count("write", row_count, kMaxMutationCount);
+  return {};
 }
 
 }  // namespace
@@ -263,11 +249,10 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
   RETURN_IF_ERROR(validate_ownership_request(request));
   if (request.kind() == Request::ADMIN) {
     if (request.admin().has_import_step()) RETURN_IF_ERROR(validate_import_request(request.admin().import_step()));
-    const std::size_t row_bytes =
-        request.admin().has_restore() ? request.mutations().size() : request.admin().import_step().ByteSizeLong();
+    const std::size_t step_bytes = request.admin().import_step().ByteSizeLong();
     RETURN_IF_ERROR(validate_size("admin request",
                                   request.admin().ByteSizeLong() + request.client_id().size() + request.reads().size() +
-                                      request.read_groups().size() + request.mutations().size() - row_bytes,
+                                      request.read_groups().size() + request.mutations().size() - step_bytes,
                                   kMaxAdminRequestBytes));
     return request.admin().has_restore() ? validate_restore(request) : Result<void>();
   }

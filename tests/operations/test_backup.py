@@ -48,7 +48,7 @@ def start_transfer(cluster, *arguments):
     command = cluster.build_command(*arguments, "--max-mib-per-second", 4, "--threads", 1)
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         try:
-            assert any(" copied " in line or " restored " in line for line in process.stderr)
+            assert any(" copied " in line or " staged " in line for line in process.stderr)
             yield process
         finally:
             process.kill()
@@ -278,7 +278,7 @@ def test_prefix_restore_replaces_only_its_keys(backup, start_cluster, tmp_path):
 
     assert (
         require_success(target, "restore", backup.directory, "--prefix", "large/", "--yes", "--force")["transactions"]
-        == 2
+        == 1
     )
     assert read_rows(target) == LARGE_ROWS + expected_rows
     for prefix in ("", r"\xff"):
@@ -335,7 +335,7 @@ def test_rows_appended_after_prefix_restore_follow_restored_rows(start_cluster, 
     assert [value for _, value in read_rows(target)] == values
 
 
-def test_prefix_restore_bounds_the_keys_that_each_transaction_sets_or_deletes(start_cluster, tmp_path):
+def test_prefix_restore_of_many_keys_is_one_commit(start_cluster, tmp_path):
     def write_keys(db, indexes):
         for offset in range(0, len(indexes), 10_000):
             db.run(lambda tx: [tx.set(b"p/%06d" % index, b"") for index in indexes[offset : offset + 10_000]])
@@ -350,7 +350,8 @@ def test_prefix_restore_bounds_the_keys_that_each_transaction_sets_or_deletes(st
             write_keys(db, indexes)
     result = require_success(cluster, "restore", tmp_path / "backup", "--prefix", "p/", "--yes", "--force")
     assert (result["deleted_rows"], result["created_rows"], result["overwritten_rows"]) == (95_000, 5_000, 0)
-    assert result["transactions"] == 7  # 125,000 keys, at most 20,000 in each.
+    with tillerkv.connect(cluster.addresses) as db:
+        assert len(db.snapshot(version=result["version"] - 1).get_range(b"p/", b"p0")) == 120_000
     assert read_rows(cluster) == expected_rows
 
 

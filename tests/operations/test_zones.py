@@ -154,3 +154,7 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     run_successfully(new_cluster, "restore", tmp_path / "whole", *prefix_options)
     assert "was lost before" in run_command(new_cluster, "restore", tmp_path / "rest", *prefix_options).stderr
     assert read_rows(new_cluster, [lost_key]) == {lost_key: rows[lost_key]}
+
+    run_successfully(cluster, "restore", tmp_path / "whole", "--prefix", "row/", "--yes", "--force")
+    assert read_rows(cluster, KEYS) == rows
+    write_row(cluster, lost_key)

@@ -14,12 +14,6 @@ struct ImportArguments {
   bool is_abort = false;
 };
 
-Result<ExitCode> run_abort(const ImportArguments& arguments, const ImportPlan& plan, bool is_json) {
-  Result<Database> database = connect_client(arguments.transfer.client);
-  RETURN_IF_ERROR(database);
-  return report_abort(abort_import(*database, plan.job_name, plan.range, arguments.transfer.client.timeout), is_json);
-}
-
 Result<ExitCode> run_import(const ImportArguments& arguments, bool is_json) {
   const Instant start_time = std::chrono::steady_clock::now();
   if (arguments.prefix >= kSystemKeyBegin || arguments.prefix.size() > kMaxKeyBytes) {
@@ -28,7 +22,7 @@ Result<ExitCode> run_import(const ImportArguments& arguments, bool is_json) {
   }
   ImportPlan plan = arguments.plan;
   plan.range = get_prefix_range(arguments.prefix);
-  if (arguments.is_abort) return run_abort(arguments, plan, is_json);
+  if (arguments.is_abort) return run_abort(arguments.transfer.client, plan.job_name, plan.range, is_json);
   if (plan.job_name.empty()) plan.job_name = derive_job_name("import", plan.range);
   if (arguments.paths.empty()) return make_error(ErrorCode::invalid_argument, "name at least one file to import");
 

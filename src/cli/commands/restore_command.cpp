@@ -18,6 +18,7 @@ struct RestoreArguments {
   bool is_verification = false;
   bool is_confirmed = false;
   bool is_forced = false;
+  bool is_abort = false;
 };
 
 std::string describe_plan(const PrefixRestorePlan& plan) {
@@ -27,7 +28,7 @@ std::string describe_plan(const PrefixRestorePlan& plan) {
       "transaction(s)",
       has_backup_rows ? "" : "the backup has no key with this prefix: ", quote_key(plan.prefix),
       plan.overwritten.key_count, plan.deleted.key_count, plan.created.key_count, plan.unchanged.key_count,
-      plan.transaction_ends.size());
+      plan.has_changes() ? 1 : 0);
 }
 
 void print_keys(std::string_view verb, const KeySummary& summary) {
@@ -55,6 +56,10 @@ Result<void> ask_for_confirmation(const PrefixRestorePlan& plan) {
 Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
   const Instant start_time = std::chrono::steady_clock::now();
   const TransferOptions options = get_transfer_options(arguments.transfer);
+  if (arguments.is_abort) {
+    const KeyRange range = get_prefix_range(arguments.prefix);
+    return run_abort(arguments.transfer.client, derive_job_name("restore", range), range, is_json);
+  }
   const BackupDirectory directory(arguments.transfer.directory);
   Result<proto::BackupManifest> manifest = directory.read_manifest();
   RETURN_IF_ERROR(manifest);
@@ -114,10 +119,12 @@ void add_restore_command(CLI::App& app) {
   const auto arguments = std::make_shared<RestoreArguments>();
   add_transfer_options(command, arguments->transfer, "The directory of the backup");
   CLI::Option* prefix = add_bytes_option(command, "--prefix", arguments->prefix,
-                                         "Replace only the keys that start with this, by ordinary transactions");
+                                         "Replace only the keys that start with this, in one commit");
   arguments->prefix_option = prefix;
   command.add_flag("--yes", arguments->is_confirmed, "Confirm the changes of --prefix without a prompt")->needs(prefix);
   command.add_flag("--force", arguments->is_forced, "Restore --prefix although that can undo half of a trade")
+      ->needs(prefix);
+  command.add_flag("--abort", arguments->is_abort, "End an interrupted restore of --prefix, and keep the present rows")
       ->needs(prefix);
   command.add_flag("--verify-only", arguments->is_verification, "Check every file, and contact no cluster")
       ->excludes(prefix);

@@ -5,6 +5,7 @@
 #include "cli/support/local_path.h"
 #include "cli/support/text.h"
 #include "common/keys.h"
+#include "import/import.h"
 
 namespace tillerkv::cli {
 
@@ -27,7 +28,11 @@ TransferOptions get_transfer_options(const TransferArguments& arguments) {
           .report_progress = print_diagnostic};
 }
 
-Result<ExitCode> report_abort(Result<proto::ImportJob> job, bool is_json) {
+Result<ExitCode> run_abort(const ClientArguments& client, const std::string& job_name, const KeyRange& range,
+                           bool is_json) {
+  Result<Database> database = connect_client(client);
+  RETURN_IF_ERROR(database);
+  Result<proto::ImportJob> job = abort_import(*database, job_name, range, client.timeout);
   RETURN_IF_ERROR(job);
   if (job->state() == proto::ImportJob::PUBLISHED) {
     return make_error(ErrorCode::invalid_argument, "import job {} cannot be aborted: it was published at version {}",

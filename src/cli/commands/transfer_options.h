@@ -3,7 +3,7 @@
 
 #include "backup.pb.h"
 #include "cli/support/client_options.h"
-#include "common.pb.h"
+#include "common/keys.h"
 #include "import/transfer.h"
 
 namespace tillerkv::cli {
@@ -19,8 +19,9 @@ void add_transfer_options(CLI::App& command, TransferArguments& arguments);
 // Also adds the directory of a backup.
 void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description);
 TransferOptions get_transfer_options(const TransferArguments& arguments);
-// Prints the result of abort_import.
-Result<ExitCode> report_abort(Result<proto::ImportJob> job, bool is_json);
+// Calls abort_import, and prints its result.
+Result<ExitCode> run_abort(const ClientArguments& client, const std::string& job_name, const KeyRange& range,
+                           bool is_json);
 void print_lost_ranges(const proto::BackupManifest& manifest);
 Json describe_transfer(const proto::BackupManifest& manifest, const TransferTotals& totals, Instant start_time);
 

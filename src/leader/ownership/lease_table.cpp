@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/rows.h"
 
 namespace tillerkv {
 namespace {
@@ -168,23 +169,19 @@ void LeaseTable::finish_batch(Version version, std::string& mutations) {
   }
 }
 
-std::string end_restored_leases(std::string_view mutations) {
-  std::string restored;
-  visit_mutations(mutations, [&](const Mutation& mutation) {
-    if (mutation.key == kLeaseHeadKey) {
-      auto head = decode_row<proto::OwnerLeaseHead>(mutation.operand);
-      head.set_last_event_number(head.last_event_number() + kEventNumbersSkippedByRestore);
-      append_mutation(restored, {MutationType::set, mutation.key, head.SerializeAsString()});
-    } else if (mutation.key.starts_with(kLeaseRowPrefix)) {
-      auto row = decode_row<proto::OwnerLeaseRow>(mutation.operand);
-      // Every version that a client can read in the restored cluster is higher.
-      row.set_end_version(std::max({row.end_version(), row.open_version(), Version{1}}));
-      append_mutation(restored, {MutationType::set, mutation.key, row.SerializeAsString()});
-    } else if (!mutation.key.starts_with(kLeaseEventPrefix)) {
-      append_mutation(restored, mutation);
-    }
-  });
-  return restored;
+void append_restored_row(std::string& rows, std::string_view key, std::string_view value) {
+  if (key == kLeaseHeadKey) {
+    auto head = decode_row<proto::OwnerLeaseHead>(value);
+    head.set_last_event_number(head.last_event_number() + kEventNumbersSkippedByRestore);
+    append_row(rows, key, head.SerializeAsString());
+  } else if (key.starts_with(kLeaseRowPrefix)) {
+    auto row = decode_row<proto::OwnerLeaseRow>(value);
+    // Every version that a client can read in the restored cluster is higher.
+    row.set_end_version(std::max({row.end_version(), row.open_version(), Version{1}}));
+    append_row(rows, key, row.SerializeAsString());
+  } else if (!key.starts_with(kLeaseEventPrefix)) {
+    append_row(rows, key, value);
+  }
 }
 
 }  // namespace tillerkv

@@ -82,8 +82,8 @@ class LeaseTable {
   std::set<std::uint64_t> changed_ids_;  // In the open batch.
 };
 
-// Returns what a restore writes for `mutations`, which set system rows of a backup: every lease has ended, and later
-// ones get IDs that the backup's cluster has not assigned since.
-std::string end_restored_leases(std::string_view mutations);
+// Appends what a restore writes for a row of a backup to the packed `rows`: every lease has ended, and later ones get
+// IDs that the backup's cluster has not assigned since.
+void append_restored_row(std::string& rows, std::string_view key, std::string_view value);
 
 }  // namespace tillerkv

@@ -138,16 +138,6 @@ void Resolver::cache_system_rows(std::string_view mutations, Version write_versi
   });
 }
 
-void Resolver::restore_rows(std::string_view mutations) {
-  if (is_system_entry(mutations)) {
-    const std::string restored = end_restored_leases(mutations);
-    system_mutations_ += restored;
-    cache_system_rows(restored, sealed_version_ + 1);
-  } else {
-    commit_mutations({.mutations = mutations});
-  }
-}
-
 void Resolver::publish_range(std::string_view job_name, const KeyRange& range) {
   CHECK_EQ(get_batch_bytes(), 0U);
   std::string mutations;
@@ -155,6 +145,7 @@ void Resolver::publish_range(std::string_view job_name, const KeyRange& range) {
   RequestView request{.mutations = mutations};
   request.annotation = job_name;
   commit_mutations(request);
+  has_replaced_system_rows_ |= range.end > kSystemKeyBegin;
 }
 
 void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {

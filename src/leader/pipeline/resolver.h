@@ -77,10 +77,10 @@ class Resolver {
   bool has_writes_after(Version version) const { return last_write_version_ > version || get_batch_bytes() > 0; }
   // Every later commit and batch gets a version above `version`.
   void advance_version(Version version) { assigned_version_ = std::max(assigned_version_, version + 1); }
-  // Adds `mutations`, which set either user rows or system rows, to the open batch.
-  void restore_rows(std::string_view mutations);
   // Adds a commit that writes all of `range` to the open batch, which must be empty.
   void publish_range(std::string_view job_name, const KeyRange& range);
+  // Whether such a commit has replaced the system rows. The caches are then obsolete, and so is this resolver.
+  bool has_replaced_system_rows() const { return has_replaced_system_rows_; }
   // Commits that write to `ranges` are rejected from now on. If those include system rows, every request is refused.
   void set_blocked_ranges(BlockedRangesPtr ranges) { blocked_ranges_ = std::move(ranges); }
   // See proto::RestoreState.
@@ -147,6 +147,7 @@ class Resolver {
   Version last_write_version_;  // No sealed batch above it has an entry.
   std::uint64_t session_sequence_floor_ = 0;
   BlockedRangesPtr blocked_ranges_;
+  bool has_replaced_system_rows_ = false;
   std::deque<UncommittedRows> uncommitted_rows_;
   std::deque<VersionInterval> rolled_back_versions_;  // Ascending by `last`.
   EntryWriter entries_;

@@ -12,6 +12,8 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
     resolver.advance_version(restore.backup_version());
     return {};
   }
+  if (resolver.has_replaced_system_rows())
+    return make_error(ErrorCode::overloaded, "the leader has not yet loaded the restored rows");
   const bool is_same_backup =
       state.backup_id == restore.backup_id() && state.backup_version == restore.backup_version();
   if (state.is_complete) {
@@ -37,7 +39,6 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
                                   .session_sequence_floor = restore.session_sequence_floor()}));
   }
   resolver.advance_version(restore.backup_version());
-  if (restore.step() == Restore::WRITE) resolver.restore_rows(request.mutations);
   return {};
 }
 

@@ -142,6 +142,7 @@ void Candidacy::handle_lease_acquired(FencedLog& log) {
 void Candidacy::serve_if_recovered() {
   if (!has_role<Recovering>()) return;
   FencedLog& log = *get_log();
+  if (state_.has_deferred_records() && log.get_commit_point().index != 0) return state_.replay_deferred_records();
   Resolver& resolver = *state_.get_resolver();
   if (resolver.get_last_replayed().index < log.get_epoch_start().index) return;
   if (resolver.get_last_replayed().epoch != log.get_epoch_start().epoch) return end_lease();
@@ -170,11 +171,13 @@ void Candidacy::handle_commit(const CommitPoint& point) {
   const auto* leader = std::get_if<Leader>(&role_);
   if (!leader) {
     if (!role_timer_->is_pending()) role_timer_->start(kRecoveryTimeout);
+    if (state_.has_deferred_records()) state_.replay_deferred_records();
     return;
   }
   if (!is_epoch_start_committed()) count_lease();
   state_.advance_commit_point(point);
   leader->pipeline->handle_commit();
+  if (state_.get_resolver()->has_replaced_system_rows()) hand_over_lease("");
   if (leader->successor && !leader->pipeline->has_batches_in_flight()) role_timer_->start(Duration::zero());
 }
 
@@ -216,6 +219,7 @@ void Candidacy::end_lease() {
   role_ = Follower{};
   lease_.release_lease(successor);
   if (was_leader) state_.roll_back();
+  if (state_.has_deferred_records()) state_.discard_state();
   set_announced_epoch(0);
   update_following();
   schedule_election();

@@ -1,6 +1,7 @@
 #include "leader/role/replayed_state.h"
 
 #include "common/logging.h"
+#include "common/test_hooks.h"
 
 namespace tillerkv {
 namespace {
@@ -32,7 +33,17 @@ void ReplayedState::stop_following() {
 
 void ReplayedState::discard_state() {
   stop_following();
+  deferred_records_.clear();
   discard_resolver();
+}
+
+void ReplayedState::roll_back() {
+  resolver_->has_replaced_system_rows() ? discard_state() : resolver_->roll_back(commit_point_);
+}
+
+void ReplayedState::replay_deferred_records() {
+  count_probe("restored_rows_adopted");
+  handle_log_records(std::exchange(deferred_records_, {}), /*is_committed=*/true);
 }
 
 void ReplayedState::advance_commit_point(const CommitPoint& point) {
@@ -50,16 +61,27 @@ bool ReplayedState::is_lagging(std::uint64_t index) const {
 }
 
 void ReplayedState::handle_log_gap(const RecordHeader& base) {
+  reset_resolver(base);
+  handle_progress_();
+}
+
+void ReplayedState::reset_resolver(const RecordHeader& base) {
   discard_resolver();
   resolver_ = std::make_unique<Resolver>(options_, base, make_executor(index_loop_));
   commit_point_ = base.get_point();
   preloader_.emplace(loop_, rows_, options_, *resolver_, base.get_point(),
                      [this] { return is_following_ && log_.get_commit_point().index > commit_point_.index; });
-  handle_progress_();
 }
 
 void ReplayedState::handle_log_records(std::span<const LogRecordPtr> records, bool is_committed) {
   for (const LogRecordPtr& record : records) {
+    // The log does not hold the restored outcomes, sessions and leases, so their publication is a gap.
+    const proto::ImportJob* job = record->find_publication();
+    if ((job && job->end() > kSystemKeyBegin) || has_deferred_records()) {
+      is_committed && !has_deferred_records() ? reset_resolver(record->get_header())
+                                              : deferred_records_.push_back(record);
+      continue;
+    }
     resolver_->replay_record(*record, is_committed);
     if (is_committed) commit_point_ = record->get_header().get_point();
     mean_record_bytes_ += (static_cast<double>(record->get_bytes().size()) - mean_record_bytes_) / kRecordSampleCount;

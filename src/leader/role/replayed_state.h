@@ -26,7 +26,11 @@ class ReplayedState : private LogReader::Listener {
   // For the leader, whose resolver already holds the records through `point`.
   void advance_commit_point(const CommitPoint& point);
   // Undoes the resolver's decisions after the commit point.
-  void roll_back() { resolver_->roll_back(commit_point_); }
+  void roll_back();
+  // An adopted record that replaces the system rows is deferred with its successors, because a new resolver must start
+  // from a committed record. Call this once `epoch_start` is committed.
+  void replay_deferred_records();
+  bool has_deferred_records() const { return !deferred_records_.empty(); }
 
   bool is_empty() const { return !is_following_ && !resolver_; }
   // Null until the following has started to deliver.
@@ -40,6 +44,7 @@ class ReplayedState : private LogReader::Listener {
  private:
   void handle_log_gap(const RecordHeader& base) override;
   void handle_log_records(std::span<const LogRecordPtr> records, bool is_committed) override;
+  void reset_resolver(const RecordHeader& base);
   void advance_index_backlog();
   void discard_resolver();
 
@@ -53,6 +58,7 @@ class ReplayedState : private LogReader::Listener {
   CommitPoint commit_point_;
   double mean_record_bytes_ = 0;  // Of the recently replayed records.
   std::unique_ptr<Resolver> resolver_;
+  std::vector<LogRecordPtr> deferred_records_;
   std::optional<ClientPreloader> preloader_;
   std::unique_ptr<Timer> backlog_timer_ = loop_.create_timer([this] { advance_index_backlog(); });
 };

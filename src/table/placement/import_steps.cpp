@@ -6,6 +6,7 @@
 #include "common/test_hooks.h"
 #include "protocol/import_jobs.h"
 #include "protocol/lost_ranges.h"
+#include "protocol/restore_state.h"
 #include "table/placement/import_placement.h"
 
 namespace tillerkv {
@@ -32,6 +33,12 @@ Result<void> reserve_range(const ClusterView& view, const Request& request, prot
   const KeyRange range = get_job_range(request.job());
   if (request.last_job_id() != get_last_job_id(next)) {
     return make_error(ErrorCode::conflict, "an import job has begun after job {}", request.last_job_id());
+  }
+  if (const RestoreState restore = decode_restore_state(next.restore());
+      restore.is_in_progress() != (range.end > kSystemKeyBegin)) {
+    return make_error(ErrorCode::invalid_argument, "{}",
+                      restore.is_in_progress() ? restore.make_refusal().message
+                                               : "only a restore into an empty cluster can import system rows");
   }
   for (const proto::ImportJob& job : next.imports()) {
     if (!is_job_active(job) || job.end() <= range.begin || range.end <= job.begin()) continue;

@@ -1,4 +1,7 @@
-#include "protocol/operations.h"
+#include "common/test_hooks.h"
+#include "import/part_importer.h"
+#include "leader/outcomes/client_record.h"
+#include "protocol/rows.h"
 #include "protocol/sequences.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -9,6 +12,8 @@ namespace {
 class PartialRestoreTest : public testing::Test {
  protected:
   using Restore = proto::AdminRequest::Restore;
+
+  static constexpr Version kRestoredCommitVersion = 900;
 
   void SetUp() override {
     require_value(simulation.start_cluster());
@@ -38,11 +43,44 @@ class PartialRestoreTest : public testing::Test {
     restore.set_backup_id(7);
     restore.set_backup_version(1000);
     restore.set_empty_version(100);
-    if (step == Restore::WRITE) append_mutation(*request.mutable_mutations(), {MutationType::set, "first", "row"});
     std::optional<proto::Message> reply;
-    start_request(*leader, message, reply);
+    start_request(*simulation.get_monitor().get_leader(), message, reply);
     ASSERT_EQ(wait_for_reply(reply).commit_reply().error().message(), "");
     simulation.get_scheduler().run_for(200ms);
+  }
+
+  template <typename T>
+  Result<T> wait_for_result(Future<T> future) {
+    EXPECT_TRUE(simulation.get_scheduler().run_until([&] { return future.await_ready(); }));
+    return future.await_resume();
+  }
+
+  // Stages a user row, and the outcome of the first sequence of "caller".
+  void stage_rows() {
+    ClientRecord record = require_value(ClientRecord::decode_row(""));
+    std::string buffer;
+    record.add_outcome("caller", {.sequence = 1, .version = kRestoredCommitVersion}, buffer, /*is_pipelined=*/false);
+    std::string rows;
+    append_row(rows, "first", "row");
+    append_row(rows, std::string(kClientRecordPrefix) + "caller", record.encode_row(buffer));
+    importer.emplace(admin_database.emplace(simulation.connect_client(*leader)),
+                     ImportPlan{"restore", {"", std::string(kKeySpaceEnd)}}, 20s);
+    require_value(wait_for_result(importer->begin_part()));
+    require_value(
+        wait_for_result(importer->finish_part(require_value(wait_for_result(importer->stage_sorted_run(0, rows))))));
+  }
+
+  Future<void> publish_rows() {
+    CO_RETURN_IF_ERROR(co_await importer->publish_job([](std::string_view /*reason*/) {}));
+    CO_RETURN_IF_ERROR(co_await admin_database->sleep_for(2s));
+    co_return co_await importer->close_importer();
+  }
+
+  void expect_restored_outcome() {
+    const Outcome outcome =
+        require_value(wait_for_result(simulation.connect_client(*follower).get_outcome("caller", 1)));
+    EXPECT_TRUE(outcome.is_committed);
+    EXPECT_EQ(outcome.version, kRestoredCommitVersion);
   }
 
   // The follower learns no topology, but reaches the shard replicas.
@@ -70,11 +108,14 @@ class PartialRestoreTest : public testing::Test {
   Simulation simulation{1, get_default_options()};
   Machine* leader = nullptr;
   Machine* follower = nullptr;
+  std::optional<Database> admin_database;
+  std::optional<PartImporter> importer;
 };
 
 TEST_F(PartialRestoreTest, ReadThatPrecedesFirstTopologyOfNodeIsRefused) {
   execute_step(Restore::BEGIN);
-  execute_step(Restore::WRITE);
+  stage_rows();
+  require_value(wait_for_result(publish_rows()));
   simulation.get_cluster().kill_process(*follower);
   set_log_notices_held(true);
   simulation.get_cluster().start_process(*follower);
@@ -89,7 +130,8 @@ TEST_F(PartialRestoreTest, NodeThatMissedBeginOfRestoreRefusesReadsUntilItsEnd) 
   ASSERT_EQ(wait_for_read_result(), "success");
   set_log_notices_held(true);
   execute_step(Restore::BEGIN);
-  execute_step(Restore::WRITE);
+  stage_rows();
+  require_value(wait_for_result(publish_rows()));
   start_read();
   EXPECT_EQ(wait_for_read_result(), "unavailable");
   execute_step(Restore::FINISH);
@@ -97,15 +139,46 @@ TEST_F(PartialRestoreTest, NodeThatMissedBeginOfRestoreRefusesReadsUntilItsEnd) 
   EXPECT_EQ(wait_for_read_result(), "success");
 }
 
+// By then, the leader and the standbys have preloaded the empty set of client rows.
+TEST_F(PartialRestoreTest, EveryNodeFindsRestoredOutcome) {
+  simulation.get_scheduler().run_for(get_default_options().node.leader.client_preload_delay);
+  execute_step(Restore::BEGIN);
+  stage_rows();
+  require_value(wait_for_result(publish_rows()));
+  execute_step(Restore::FINISH);
+  for (std::size_t count = 0; count < simulation.get_cluster().get_nodes().size(); ++count) {
+    expect_restored_outcome();
+    Machine& old_leader = *simulation.get_monitor().get_leader();
+    simulation.get_cluster().kill_process(old_leader);
+    simulation.get_scheduler().run_for(1s);
+    simulation.get_cluster().start_process(old_leader);
+  }
+}
+
+TEST_F(PartialRestoreTest, StandbyThatAdoptsPublicationFindsRestoredOutcome) {
+  simulation.get_scheduler().run_for(get_default_options().node.leader.client_preload_delay);
+  execute_step(Restore::BEGIN);
+  stage_rows();
+  probe_counts.clear();
+  simulation.set_filter([this](const SimulatedFrame& frame) {
+    const bool is_reply = frame.target_address == leader->address && frame.service == Service::log;
+    return is_reply && probe_counts["import_published"] > 0 ? FrameAction::hold : FrameAction::deliver;
+  });
+  Future<void> publication = publish_rows();
+  ASSERT_TRUE(simulation.get_scheduler().run_until([] { return probe_counts["import_published"] > 0; }));
+  simulation.get_scheduler().run_for(20ms);
+  simulation.get_cluster().kill_process(*leader);
+  require_value(wait_for_result(std::move(publication)));
+  EXPECT_EQ(probe_counts["restored_rows_adopted"], 1);
+  execute_step(Restore::FINISH);
+  expect_restored_outcome();
+}
+
 // Like an earlier release, execute_step sends no session_sequence_floor.
 TEST_F(PartialRestoreTest, RestoreWithoutSequenceFloorReusesNoSessionSequence) {
   execute_step(Restore::BEGIN);
   execute_step(Restore::FINISH);
   const Database database = simulation.connect_client(*follower);
-  const auto wait_for_result = [&](auto future) {
-    EXPECT_TRUE(simulation.get_scheduler().run_until([&] { return future.await_ready(); }));
-    return future.await_resume();
-  };
   const auto describe_outcome = [&](std::uint64_t sequence) -> std::string_view {
     const Result<Outcome> outcome = wait_for_result(database.get_outcome("actor", sequence));
     return !outcome ? get_result_name(outcome) : outcome->is_committed ? "committed" : "not committed";

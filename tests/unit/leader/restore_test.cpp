@@ -12,9 +12,8 @@ using Restore = proto::AdminRequest::Restore;
 constexpr RecordHeader kBase{.epoch = 2, .index = 10, .last_version = 100};
 // Beyond the span of versions that one run of the conflict index can hold.
 constexpr Version kBackupVersion = Version{1} << 40;
-constexpr std::string_view kClientKey = "\xff/c/actor";
 
-proto::CommitRequest make_step(Restore::Step step, std::initializer_list<std::string_view> keys = {}) {
+proto::CommitRequest make_step(Restore::Step step) {
   proto::CommitRequest request;
   request.set_kind(proto::CommitRequest::ADMIN);
   Restore& restore = *request.mutable_admin()->mutable_restore();
@@ -22,8 +21,6 @@ proto::CommitRequest make_step(Restore::Step step, std::initializer_list<std::st
   restore.set_backup_id(7);
   restore.set_backup_version(kBackupVersion);
   restore.set_empty_version(kBase.last_version);
-  for (const std::string_view key : keys)
-    append_mutation(*request.mutable_mutations(), {MutationType::set, key, "row"});
   return request;
 }
 
@@ -57,7 +54,7 @@ class RestoreTest : public testing::Test {
 
 TEST_F(RestoreTest, BeginFailsAfterWriteThatEmptinessCheckMissed) {
   EXPECT_EQ(execute_step(make_step(Restore::BEGIN), /*is_loading_clients=*/true), "conflict");
-  leader.restore_rows(make_step(Restore::WRITE, {kClientKey}).mutations());
+  leader.publish_range("job", get_prefix_range("key"));
   EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "conflict");
   commit_batch();
   EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "conflict");
@@ -65,46 +62,41 @@ TEST_F(RestoreTest, BeginFailsAfterWriteThatEmptinessCheckMissed) {
   EXPECT_EQ(state.backup_id, 0);
 }
 
-TEST_F(RestoreTest, WriteAndFinishNeedBegin) {
-  EXPECT_EQ(execute_step(make_step(Restore::WRITE, {"key"})), "invalid_argument");
+TEST_F(RestoreTest, FinishNeedsBegin) {
   EXPECT_EQ(execute_step(make_step(Restore::FINISH)), "invalid_argument");
   EXPECT_EQ(commit_batch(), kBase.last_version + 1);
 }
 
 TEST_F(RestoreTest, LeaderAndStandbySeeRestoredRowsAboveBackupVersion) {
-  leader.add_client_row("actor", {});
   ASSERT_EQ(execute_step(make_step(Restore::BEGIN)), "success");
   const Version begin_version = commit_batch();
   EXPECT_GT(begin_version, kBackupVersion);
-  ASSERT_EQ(execute_step(make_step(Restore::WRITE, {kClientKey})), "success");
-  ASSERT_EQ(execute_step(make_step(Restore::WRITE, {"key"})), "success");
+  leader.publish_range("job", {"", std::string(kKeySpaceEnd)});
   const Version write_version = commit_batch();
 
   std::string reads;
   append_read_range(reads, {"key", ""});
   for (const Resolver* resolver : {&leader, &standby}) {
-    EXPECT_EQ(resolver->get_client_cache().find_entry("actor")->row, "row");
     EXPECT_TRUE(resolver->get_conflict_index().find_conflict(reads, kBase.last_version));
     EXPECT_TRUE(resolver->get_conflict_index().find_conflict(reads, begin_version));
     EXPECT_FALSE(resolver->get_conflict_index().find_conflict(reads, write_version));
   }
+  EXPECT_EQ(execute_step(make_step(Restore::FINISH)), "overloaded");
 }
 
 TEST_F(RestoreTest, DelayedCopiesChangeNothingAfterFinish) {
-  const auto write = make_step(Restore::WRITE, {"key"});
-  for (const auto& request : {make_step(Restore::BEGIN), write, make_step(Restore::BEGIN), write,
-                              make_step(Restore::FINISH), make_step(Restore::FINISH)}) {
+  for (const auto& request :
+       {make_step(Restore::BEGIN), make_step(Restore::BEGIN), make_step(Restore::FINISH), make_step(Restore::FINISH)}) {
     ASSERT_EQ(execute_step(request), "success");
     commit_batch();
   }
   EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "invalid_argument");
-  EXPECT_EQ(execute_step(write), "invalid_argument");
   EXPECT_EQ(leader.get_batch_bytes(), 0);
   EXPECT_TRUE(state.is_complete);
 }
 
 TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
-  leader.restore_rows(make_step(Restore::WRITE, {"key"}).mutations());
+  leader.publish_range("job", get_prefix_range("key"));
   const Version write_version = commit_batch();
   proto::CommitRequest request = make_step(Restore::ADVANCE_VERSION);
   request.mutable_admin()->mutable_restore()->set_backup_version(kMaxRestoredVersion);
@@ -112,7 +104,7 @@ TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
   EXPECT_GT(commit_batch(), kMaxRestoredVersion);
   EXPECT_EQ(state.backup_id, 0);
   ASSERT_EQ(execute_step(make_step(Restore::ADVANCE_VERSION)), "success");
-  leader.restore_rows(make_step(Restore::WRITE, {"later"}).mutations());
+  leader.publish_range("job", get_prefix_range("later"));
   EXPECT_GT(commit_batch(), kMaxRestoredVersion);
 
   const auto has_conflict = [&](const Resolver& resolver, std::string_view key, Version snapshot_version) {
@@ -127,14 +119,21 @@ TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
   }
 }
 
-TEST(RestoreValidationTest, NeedsAdminRoleAndOneKindOfRow) {
-  const auto validate_keys = [](std::initializer_list<std::string_view> keys, Role role) {
-    return get_result_name(validate_commit_request(make_step(Restore::WRITE, keys), role));
+TEST(RestoreValidationTest, ImportOfSystemRowsNeedsAdminRole) {
+  const auto validate_end = [](std::string_view end, Role role) {
+    proto::CommitRequest request;
+    request.set_kind(proto::CommitRequest::ADMIN);
+    proto::ImportRequest& step = *request.mutable_admin()->mutable_import_step();
+    step.set_step(proto::ImportRequest::RESERVE);
+    step.mutable_job()->set_part_count(1);
+    step.mutable_job()->set_end(std::string(end));
+    return get_result_name(validate_commit_request(request, role));
   };
-  EXPECT_EQ(validate_keys({kClientKey}, Role::admin), "success");
-  EXPECT_EQ(validate_keys({kClientKey}, Role::read_write), "permission_denied");
-  EXPECT_EQ(validate_keys({"key", kClientKey}, Role::admin), "protocol_error");
-  EXPECT_EQ(validate_keys({"\xff\xff/position"}, Role::admin), "invalid_argument");
+  EXPECT_EQ(validate_end(kKeySpaceEnd, Role::admin), "success");
+  EXPECT_EQ(validate_end(kKeySpaceEnd, Role::read_write), "permission_denied");
+  EXPECT_EQ(validate_end(kSystemKeyBegin, Role::read_write), "success");
+  EXPECT_EQ(validate_end(kSystemKeyBegin, Role::read_only), "permission_denied");
+  EXPECT_EQ(validate_end("\xff\xff/position", Role::admin), "invalid_argument");
 }
 
 }  // namespace
