@@ -1,6 +1,7 @@
 #include "backup/backup.h"
 
 #include <atomic>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -24,20 +25,21 @@ std::vector<KeyRange> split_key_space(const proto::Topology& topology) {
 
 class BackupWriter {
  public:
-  BackupWriter(const client::RawClient& client, Version version, const BackupDirectory& directory, Transfer& transfer)
-      : client_(client), version_(version), directory_(directory), transfer_(transfer) {}
+  BackupWriter(Version version, const BackupDirectory& directory, Transfer& transfer)
+      : version_(version), directory_(directory), transfer_(transfer) {}
 
   // Appends the files that cover `range` to `files`. Thread-safe.
-  Result<void> copy_range(const KeyRange& range, std::vector<proto::BackupFile>& files) {
+  Result<void> copy_range(const client::RawClient& client, const KeyRange& range,
+                          std::vector<proto::BackupFile>& files) {
     std::string rows;
     proto::BackupFile file;
     file.set_begin(range.begin);
-    Future<proto::RangeReply> next_page = client_.read_page(version_, range);
+    Future<proto::RangeReply> next_page = client.read_page(version_, range);
     while (file.begin() != range.end) {
       Result<proto::RangeReply> page = next_page.wait();
       RETURN_IF_ERROR(page);
       const std::string& page_end = page->has_resume_key() ? page->resume_key() : range.end;
-      if (page_end != range.end) next_page = client_.read_page(version_, {page_end, range.end});
+      if (page_end != range.end) next_page = client.read_page(version_, {page_end, range.end});
       rows += page->rows();
       file.set_row_count(file.row_count() + page->row_count());
       RETURN_IF_ERROR(transfer_.add_progress({page->row_count(), page->rows().size()}));
@@ -62,7 +64,6 @@ class BackupWriter {
   }
 
  private:
-  const client::RawClient& client_;
   Version version_;
   const BackupDirectory& directory_;
   Transfer& transfer_;
@@ -71,11 +72,11 @@ class BackupWriter {
 
 }  // namespace
 
-Result<proto::BackupManifest> write_backup(const Database& database, const std::string& cluster_id,
+Result<proto::BackupManifest> write_backup(std::span<const Database> databases, const std::string& cluster_id,
                                            const proto::Topology& topology, const BackupDirectory& directory,
                                            const TransferOptions& options) {
   RETURN_IF_ERROR(directory.create_directory());
-  const client::RawClient client(database, options.request_timeout);
+  const client::RawClient client(databases.front(), options.request_timeout);
   Result<Version> version = client.confirm_version().wait();
   RETURN_IF_ERROR(version);
   RETURN_IF_ERROR(client.pin_version(*version).wait());
@@ -103,11 +104,22 @@ Result<proto::BackupManifest> write_backup(const Database& database, const std::
   const std::vector<KeyRange> ranges = split_key_space(topology);
   std::vector<std::vector<proto::BackupFile>> files_by_range(ranges.size());
   Transfer transfer(options, "copied", /*expected_bytes=*/0);
-  BackupWriter writer(client, *version, directory, transfer);
-  RETURN_IF_ERROR(transfer.run_tasks(ranges.size(), [&](std::size_t index) {
+  std::vector<client::RawClient> clients;
+  for (const Database& database : databases) {
+    // A node serves `version` only to a client that can prove that it is committed.
+    RETURN_IF_ERROR(clients.emplace_back(database, options.request_timeout).confirm_version().wait());
+  }
+  // Adjacent shards are often on the same servers.
+  std::vector<std::size_t> order(ranges.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, random);
+  BackupWriter writer(*version, directory, transfer);
+  RETURN_IF_ERROR(transfer.run_tasks(ranges.size(), [&](std::size_t task_index) {
+    const std::size_t index = order[task_index];
     const KeyRange& range = ranges[index];
-    return find_lost_range(manifest, range) ? writer.skip_range(range, files_by_range[index])
-                                            : writer.copy_range(range, files_by_range[index]);
+    return find_lost_range(manifest, range)
+               ? writer.skip_range(range, files_by_range[index])
+               : writer.copy_range(clients[task_index % clients.size()], range, files_by_range[index]);
   }));
   for (const auto& files : files_by_range) manifest.mutable_files()->Add(files.begin(), files.end());
   RETURN_IF_ERROR(directory.write_manifest(manifest));

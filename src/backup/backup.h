@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "backup/backup_directory.h"
 #include "common.pb.h"
 #include "common/keys.h"
@@ -10,8 +12,9 @@ namespace tillerkv {
 
 // Writes every user row and system row, at one version that includes all commits acknowledged before the call.
 // `topology` decides how the work is divided, and which ranges are left out as lost. It may be stale or empty: a lost
-// range that it lacks fails the backup. Needs the admin role.
-Result<proto::BackupManifest> write_backup(const Database& database, const std::string& cluster_id,
+// range that it lacks fails the backup. The shards are divided among `databases`, which should use different nodes.
+// Needs the admin role.
+Result<proto::BackupManifest> write_backup(std::span<const Database> databases, const std::string& cluster_id,
                                            const proto::Topology& topology, const BackupDirectory& directory,
                                            const TransferOptions& options);
 

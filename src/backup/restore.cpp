@@ -18,11 +18,15 @@ using Restore = proto::AdminRequest::Restore;
 
 constexpr std::uint64_t kSampleKeyCount = 30'000;
 constexpr Duration kBeginRetryDelay = 50ms;
+constexpr Duration kEmptinessReadTimeout = 2s;
 
 class ClusterLoader {
  public:
   ClusterLoader(const Database& database, const proto::BackupManifest& manifest, Duration timeout)
-      : client_(database, timeout), manifest_(manifest), timeout_(timeout) {}
+      : client_(database, timeout),
+        reader_(database, std::min(timeout, kEmptinessReadTimeout)),
+        manifest_(manifest),
+        timeout_(timeout) {}
 
   Result<void> begin_restore() const {
     const Instant deadline = std::chrono::steady_clock::now() + timeout_;
@@ -33,10 +37,11 @@ class ClusterLoader {
       if (reply.error().code != ErrorCode::conflict || std::chrono::steady_clock::now() >= deadline) {
         return std::unexpected(std::move(reply.error()));
       }
-      if (request.admin().restore().empty_version() != 0) std::this_thread::sleep_for(kBeginRetryDelay);
+      std::this_thread::sleep_for(kBeginRetryDelay);
       Result<Version> version = find_empty_version();
-      RETURN_IF_ERROR(version);
-      request.mutable_admin()->mutable_restore()->set_empty_version(*version);
+      // Reads are refused if another part has just begun the restore.
+      if (!version && version.error().code == ErrorCode::invalid_argument) return std::unexpected(version.error());
+      request.mutable_admin()->mutable_restore()->set_empty_version(version.value_or(0));
     }
   }
 
@@ -71,7 +76,7 @@ class ClusterLoader {
     Result<Version> version = client_.confirm_version().wait();
     RETURN_IF_ERROR(version);
     for (std::string begin;;) {
-      Result<proto::RangeReply> page = client_.read_page(*version, {begin, std::string(kKeySpaceEnd)}, 1).wait();
+      Result<proto::RangeReply> page = reader_.read_page(*version, {begin, std::string(kKeySpaceEnd)}, 1).wait();
       RETURN_IF_ERROR(page);
       if (page->row_count() > 0) {
         const std::string_view key = ByteReader(page->rows()).read_string();
@@ -85,11 +90,27 @@ class ClusterLoader {
   }
 
   client::RawClient client_;
+  client::RawClient reader_;
   const proto::BackupManifest& manifest_;
   Duration timeout_;
   std::mutex mutex_;
   std::uint64_t max_session_end_ = kSessionSequenceBase;  // Of the backup's client rows.
 };
+
+// Visits the rows of `part` and all system rows, from several threads.
+Result<void> verify_part(const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                         TransferOptions options, const RestorePart& part,
+                         const BackupDirectory::RowVisitor& visit_row) {
+  // The rate limit protects the cluster, which this phase does not use.
+  options.max_bytes_per_second = 0;
+  Transfer transfer(options, "verified", get_manifest_totals(manifest).byte_count / part.count);
+  return transfer.run_tasks(manifest.files_size(), [&](std::size_t index) -> Result<void> {
+    const proto::BackupFile& file = manifest.files(static_cast<int>(index));
+    const bool is_in_part = index % part.count == part.index;
+    if (is_in_part || file.end() > kSystemKeyBegin) RETURN_IF_ERROR(directory.read_rows(file, visit_row));
+    return is_in_part ? transfer.add_progress({file.row_count(), file.payload_bytes()}) : Result<void>();
+  });
+}
 
 // Returns the packed rows that a restore of `range` takes from `file`.
 Result<std::string> read_restored_rows(const BackupDirectory& directory, const proto::BackupFile& file,
@@ -139,30 +160,28 @@ proto::CommitRequest create_restore_request(Restore::Step step, const proto::Bac
 }
 
 Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                           const TransferOptions& options, const BackupDirectory::RowVisitor& visit_row) {
-  // The rate limit protects the cluster, which this phase does not use.
-  TransferOptions unlimited_options = options;
-  unlimited_options.max_bytes_per_second = 0;
-  Transfer transfer(unlimited_options, "verified", get_manifest_totals(manifest).byte_count);
-  return transfer.run_tasks(manifest.files_size(), [&](std::size_t index) -> Result<void> {
-    const proto::BackupFile& file = manifest.files(static_cast<int>(index));
-    RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) {
-      return visit_row ? visit_row(key, value) : Result<void>();
-    }));
-    return transfer.add_progress({file.row_count(), file.payload_bytes()});
-  });
+                           const TransferOptions& options) {
+  return verify_part(directory, manifest, options, {},
+                     [](std::string_view, std::string_view) { return Result<void>(); });
 }
 
 Result<Version> import_backup_range(const Database& database, const KeyRange& range, const BackupDirectory& directory,
-                                    const proto::BackupManifest& manifest, const TransferOptions& options) {
+                                    const proto::BackupManifest& manifest, const TransferOptions& options,
+                                    const RestorePart& part) {
   std::vector<const proto::BackupFile*> files;
   std::uint64_t file_bytes = 0;
   for (const proto::BackupFile& file : manifest.files()) {
     if (file.begin() < range.end && range.begin < file.end()) file_bytes += files.emplace_back(&file)->payload_bytes();
   }
-  const ImportPlan plan = plan_import(manifest, files, range);
+  ImportPlan plan = plan_import(manifest, files, range);
+  plan.part_index = part.index;
+  plan.part_count = part.count;
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    if (index % part.count != part.index) files[index] = nullptr;
+  }
+  std::erase(files, nullptr);
   // In key order, all threads would write to the same three servers.
-  std::ranges::sort(files, {}, &proto::BackupFile::checksum);
+  std::ranges::stable_sort(files, {}, &proto::BackupFile::checksum);
   const auto produce_sorted_runs = [&](Transfer& transfer, const SortedRunSink& sink) {
     return transfer.run_tasks(files.size(), [&](std::size_t index) -> Result<void> {
       Result<std::string> rows = read_restored_rows(directory, *files[index], range);
@@ -170,20 +189,21 @@ Result<Version> import_backup_range(const Database& database, const KeyRange& ra
       return sink(index, std::move(*rows));
     });
   };
-  Result<ImportResult> result = import_part(database, plan, {file_bytes, produce_sorted_runs}, options);
+  Result<ImportResult> result = import_part(database, plan, {file_bytes / part.count, produce_sorted_runs}, options);
   RETURN_IF_ERROR(result);
   return result->version;
 }
 
 Result<RestoreResult> restore_cluster(const Database& database, const BackupDirectory& directory,
-                                      const proto::BackupManifest& manifest, const TransferOptions& options) {
+                                      const proto::BackupManifest& manifest, const TransferOptions& options,
+                                      const RestorePart& part) {
   ClusterLoader loader(database, manifest, options.request_timeout);
   RETURN_IF_ERROR(
-      verify_backup(directory, manifest, options, std::bind_front(&ClusterLoader::record_session_end, &loader)));
+      verify_part(directory, manifest, options, part, std::bind_front(&ClusterLoader::record_session_end, &loader)));
   RETURN_IF_ERROR(loader.begin_restore());
   Result<Version> version =
       import_backup_range(database, {"", std::string(kKeySpaceEnd)}, directory, manifest, options);
-  if (version) version = loader.finish_restore();
+  if (version && *version != 0) version = loader.finish_restore();
   if (version) return RestoreResult{get_manifest_totals(manifest), *version};
   return make_error(version.error().code, "{}; the restore may be incomplete: repeat this command",
                     version.error().message);

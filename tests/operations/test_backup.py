@@ -204,6 +204,28 @@ def test_interrupted_restore_refuses_clients_until_repeated(backup, start_cluste
     assert read_rows(target) == backup.rows
 
 
+def test_parts_of_a_restore_run_at_once(backup, start_cluster):
+    target = start_cluster("--tables", 5)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        parts = [
+            pool.submit(require_success, target, "restore", backup.directory, "--part", f"{index}/3")
+            for index in range(3)
+        ]
+    assert any([part.result()["version"] for part in parts])
+    assert read_rows(target) == backup.rows
+
+
+def test_aborted_prefix_restore_keeps_the_rows(backup, start_cluster):
+    target = start_cluster()
+    require_success(target, "set", "large/000", "live")
+    command = ["restore", backup.directory, "--prefix", "large/"]
+    with start_transfer(target, *command, "--yes", "--force"):
+        assert "are reserved" in require_failure(target, "set", "large/000", "rejected")
+    require_success(target, *command, "--abort")
+    require_success(target, "set", "large/001", "later")
+    assert read_rows(target) == [(b"large/000", b"live"), (b"large/001", b"later")]
+
+
 def test_restore_refuses_damaged_backup_and_used_cluster(backup, start_cluster, tmp_path):
     target = start_cluster()
 

@@ -161,6 +161,7 @@ def test_abort_frees_the_range_and_the_files(cluster, large_input):
         with tillerkv.connect(cluster.addresses) as db, pytest.raises(tillerkv.RangeReservedError, match="import"):
             write_rows(db, [(b"large/key", b"")])
         assert count_staged_files(cluster) > 0
+        assert [job["begin"] for job in cluster.get_status()["imports"]] == ["large/"]
         require_success(cluster, "import", "--prefix", "large/", "--abort")
         assert "was aborted" in process.communicate(timeout=60)[1]
     require_success(cluster, "set", "large/key", "value")

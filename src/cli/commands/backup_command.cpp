@@ -16,7 +16,14 @@ Result<ExitCode> run_backup(const TransferArguments& arguments, bool is_json) {
   const ClusterState state = collect_cluster_state(arguments.client.node_addresses, {}, kStatusTimeout);
   Result<Descriptor> lock = lock_directory(arguments.directory);
   RETURN_IF_ERROR(lock);
-  auto manifest = write_backup(*database, state.cluster_id, state.topology, BackupDirectory(arguments.directory),
+  std::vector<Database> databases = {*database};
+  for (ClientArguments client = arguments.client; std::ssize(databases) < arguments.thread_count;) {
+    std::ranges::rotate(client.node_addresses, client.node_addresses.begin() + 1);
+    database = connect_client(client);
+    RETURN_IF_ERROR(database);
+    databases.push_back(*database);
+  }
+  auto manifest = write_backup(databases, state.cluster_id, state.topology, BackupDirectory(arguments.directory),
                                get_transfer_options(arguments));
   RETURN_IF_ERROR(manifest);
   print_lost_ranges(*manifest);

@@ -42,6 +42,7 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
               .actions_per_second = 5000,
               .actor_percent = 2,
               .watch_percent = 1,
+              .imports_per_second = 1,
               .leaderless_snapshots_per_second = 500,
               .max_value_padding_bytes = 64};
   command.add_option("--rate", workload.actions_per_second, "Actions per second")->check(CLI::Range(100, 1'000'000));
@@ -50,6 +51,10 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
   command
       .add_option("--actor-percent", workload.actor_percent,
                   "Share of the actions that run an actor in cached sessions, with about 20 calls")
+      ->check(CLI::Range(0, 100));
+  command
+      .add_option("--import-rate", workload.imports_per_second,
+                  "Imports per second and client thread; they must reach the table servers")
       ->check(CLI::Range(0, 100));
   command.add_option("--threads", arguments.thread_count, "Client threads; by default one per 10,000 actions/s")
       ->check(CLI::Range(1, 256))

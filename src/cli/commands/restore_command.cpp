@@ -19,6 +19,7 @@ struct RestoreArguments {
   bool is_confirmed = false;
   bool is_forced = false;
   bool is_abort = false;
+  RestorePart part;
 };
 
 std::string describe_plan(const PrefixRestorePlan& plan) {
@@ -57,7 +58,8 @@ Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
   const Instant start_time = std::chrono::steady_clock::now();
   const TransferOptions options = get_transfer_options(arguments.transfer);
   if (arguments.is_abort) {
-    const KeyRange range = get_prefix_range(arguments.prefix);
+    const KeyRange range =
+        arguments.prefix.empty() ? KeyRange{"", std::string(kKeySpaceEnd)} : get_prefix_range(arguments.prefix);
     return run_abort(arguments.transfer.client, derive_job_name("restore", range), range, is_json);
   }
   const BackupDirectory directory(arguments.transfer.directory);
@@ -93,12 +95,13 @@ Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
     if (!arguments.is_confirmed) RETURN_IF_ERROR(ask_for_confirmation(*plan));
   }
   Result<RestoreResult> result = plan ? restore_prefix(*database, *plan, directory, *manifest, options)
-                                      : restore_cluster(*database, directory, *manifest, options);
+                                      : restore_cluster(*database, directory, *manifest, options, arguments.part);
   RETURN_IF_ERROR(result);
   Json json = describe_transfer(*manifest, result->totals, start_time);
-  json["version"] = result->version;
+  json["version"] = result->version != 0 ? Json(result->version) : Json();
   std::string text = fmt::format("restored {} rows of backup {:016x} at version {}", result->totals.row_count,
                                  manifest->backup_id(), result->version);
+  if (result->version == 0) text = "staged this part; the cluster serves the rows when the last part ends";
   if (plan) {
     json["transactions"] = result->transaction_count;
     json["overwritten_rows"] = plan->overwritten.key_count;
@@ -124,8 +127,11 @@ void add_restore_command(CLI::App& app) {
   command.add_flag("--yes", arguments->is_confirmed, "Confirm the changes of --prefix without a prompt")->needs(prefix);
   command.add_flag("--force", arguments->is_forced, "Restore --prefix although that can undo half of a trade")
       ->needs(prefix);
-  command.add_flag("--abort", arguments->is_abort, "End an interrupted restore of --prefix, and keep the present rows")
-      ->needs(prefix);
+  command.add_flag("--abort", arguments->is_abort,
+                   "Delete the staged files of an interrupted restore, and free its prefix");
+  add_part_option(command, arguments->part.index, arguments->part.count,
+                  "Restore from N machines, each with the whole backup")
+      ->excludes(prefix);
   command.add_flag("--verify-only", arguments->is_verification, "Check every file, and contact no cluster")
       ->excludes(prefix);
   set_action(command, [arguments](bool is_json) { return run_restore(*arguments, is_json); });

@@ -5,6 +5,7 @@
 #include "cli/support/options.h"
 #include "cli/support/text.h"
 #include "protocol/cluster_version.h"
+#include "protocol/import_jobs.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -99,6 +100,23 @@ Json describe_table(const std::string& name, const TableState& table, const prot
   return json;
 }
 
+Json describe_imports(const proto::Topology& topology) {
+  Json jobs = Json::array();
+  for (const proto::ImportJob& job : topology.imports()) {
+    if (!is_job_active(job)) continue;
+    Json staged_parts = Json::array();
+    for (const proto::ImportPart& part : job.parts()) {
+      if (part.is_staged()) staged_parts.push_back(part.index());
+    }
+    jobs.push_back({{"import_job", job.name()},
+                    {"begin", encode_text(job.begin())},
+                    {"end", encode_text(job.end())},
+                    {"part_count", job.part_count()},
+                    {"staged_parts", staged_parts}});
+  }
+  return jobs;
+}
+
 // Lists the open snapshots, oldest first.
 Json describe_pins(const ClusterState& state) {
   std::map<Version, proto::PinReport> pins;
@@ -138,6 +156,7 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
             {"problems", Json::array()},
             {"nodes", Json::array()},
             {"tables", Json::array()},
+            {"imports", describe_imports(state.topology)},
             {"pins", describe_pins(state)}};
   for (const Problem& problem : problems) json["problems"].push_back(problem.description);
   Version version = 0;
@@ -204,6 +223,7 @@ std::string format_status(const Json& status) {
     if (table["maintenance_seconds"] != 0) maintained_tables.push_back(table);
   }
   text += format_section(maintained_tables, {"name", "maintenance_seconds"});
+  text += format_section(status["imports"], {"import_job", "begin", "end", "part_count", "staged_parts"});
   if (!status["pins"].empty()) {
     text += "\n\nopen snapshots and backups, and the disk space that their pins retain:";
     text += format_section(status["pins"], {"pinned_version", "age_seconds", "node_address"});

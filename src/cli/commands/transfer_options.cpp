@@ -16,7 +16,7 @@ void add_transfer_options(CLI::App& command, TransferArguments& arguments, const
 
 void add_transfer_options(CLI::App& command, TransferArguments& arguments) {
   add_client_options(command, arguments.client);
-  command.add_option("--threads", arguments.thread_count, "Shards or files to transfer in parallel")
+  command.add_option("--threads", arguments.thread_count, "Shards, files or blocks of lines to transfer in parallel")
       ->check(CLI::Range(1, 256));
   command.add_option("--max-mib-per-second", arguments.max_mib_per_second, "Rate limit; 0 is no limit");
 }

@@ -49,6 +49,14 @@ Result<void> reserve_range(const ClusterView& view, const Request& request, prot
   if (std::ranges::count_if(next.imports(), is_job_active) >= kMaxActiveJobCount) {
     return make_error(ErrorCode::too_large, "{} import jobs are active, which is the limit", kMaxActiveJobCount);
   }
+  // Otherwise the range would reject writes for as long as the publication waits for that server.
+  for (auto [index, end_index] = find_shard_indexes(next, range); index < end_index; ++index) {
+    for (const std::string& name : list_staging_servers(next.shards(index))) {
+      if (!view.is_down(name)) continue;
+      return make_error(ErrorCode::unavailable,
+                        "an import needs every replica of its range, and table server {} is down", name);
+    }
+  }
   proto::ImportJob& job = *next.add_imports();
   job.set_id(request.last_job_id() + 1);
   job.set_name(request.job().name());
