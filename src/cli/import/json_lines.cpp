@@ -1,7 +1,10 @@
 #include "cli/import/json_lines.h"
 
+#include <rapidjson/error/en.h>
+#include <rapidjson/reader.h>
+
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <bit>
 
 #include "cli/support/text.h"
 #include "protocol/rows.h"
@@ -13,38 +16,96 @@ namespace {
 constexpr std::string_view kUtf8ByteOrderMark = "\xef\xbb\xbf";
 
 struct RowReference {
+  std::uint64_t key_word = 0;  // Orders most rows without a look at their keys.
   std::uint32_t offset = 0;
   std::uint32_t size = 0;
   std::uint32_t block_index = 0;
   std::uint32_t line_index = 0;
 };
 
-Result<std::string> read_field(const nlohmann::json& object, const char* name) {
-  const auto field = object.find(name);
-  if (field == object.end() || !field->is_string()) {
-    return make_error(ErrorCode::invalid_argument, "expected an object with the string field \"{}\"", name);
+// Finds the fields "key" and "value" of one JSON object, and ignores all others.
+class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowParser> {
+ public:
+  Result<void> parse_line(std::string_view line) {
+    // RapidJSON takes a zero byte for the end of its input.
+    if (line.contains('\0')) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the line has a zero byte; the file must be UTF-8, not UTF-16 or binary");
+    }
+    key_ = value_ = {};
+    open_field_ = nullptr;
+    depth_ = 0;
+    rapidjson::InsituStringStream stream(buffer_.assign(line).append(kMaxUtf8SequenceBytes, '\0').data());
+    const rapidjson::ParseResult result = reader_.Parse<kFlags>(stream, *this);
+    if (!result.IsError()) return {};
+    return make_error(ErrorCode::invalid_argument, "{} is not one JSON object in UTF-8, at byte {}: {}",
+                      quote_key(line), result.Offset() + 1, rapidjson::GetParseError_En(result.Code()));
   }
-  return decode_text(field->get_ref<const std::string&>());
+
+  Result<std::string> decode_key() const { return decode_field("key", key_); }
+  Result<std::string> decode_value() const { return decode_field("value", value_); }
+
+  // NOLINTBEGIN(readability-identifier-naming): RapidJSON calls these.
+  bool Key(const char* text, rapidjson::SizeType size, bool /*is_copy*/) {
+    const std::string_view name(text, depth_ == 1 ? size : 0);
+    open_field_ = name == "key" ? &key_ : name == "value" ? &value_ : nullptr;
+    if (open_field_) ++open_field_->count;
+    return true;
+  }
+  bool String(const char* text, rapidjson::SizeType size, bool /*is_copy*/) {
+    if (open_field_ && depth_ == 1) open_field_->text = std::string_view(text, size);
+    return true;
+  }
+  static bool RawNumber(const char* /*text*/, rapidjson::SizeType /*size*/, bool /*is_copy*/) { return true; }
+  bool StartObject() { return ++depth_ <= kMaxDepth; }
+  bool EndObject(rapidjson::SizeType /*count*/) { return --depth_ >= 0; }
+  bool StartArray() { return StartObject(); }
+  bool EndArray(rapidjson::SizeType count) { return EndObject(count); }
+  // NOLINTEND(readability-identifier-naming)
+
+ private:
+  static constexpr unsigned kFlags =
+      rapidjson::kParseInsituFlag | rapidjson::kParseValidateEncodingFlag | rapidjson::kParseNumbersAsStringsFlag;
+  // The parser is recursive.
+  static constexpr int kMaxDepth = 256;
+  // The validation reads a whole sequence, even past the end of the line.
+  static constexpr std::size_t kMaxUtf8SequenceBytes = 4;
+
+  struct Field {
+    int count = 0;
+    std::optional<std::string_view> text;
+  };
+
+  static Result<std::string> decode_field(std::string_view name, const Field& field) {
+    if (field.count == 1 && field.text) return decode_text(*field.text);
+    return make_error(ErrorCode::invalid_argument, "expected an object with one string field \"{}\"", name);
+  }
+
+  rapidjson::Reader reader_;
+  std::string buffer_;
+  Field key_;
+  Field value_;
+  Field* open_field_ = nullptr;
+  int depth_ = 0;
+};
+
+void sort_rows(std::vector<RowReference>& rows, const auto& get_key) {
+  std::string_view prefix = get_key(rows.front());
+  for (const RowReference& row : rows) prefix = {prefix.begin(), std::ranges::mismatch(prefix, get_key(row)).in1};
+  for (RowReference& row : rows) {
+    get_key(row).copy(reinterpret_cast<char*>(&row.key_word), sizeof(row.key_word), prefix.size());
+    row.key_word = std::byteswap(row.key_word);
+  }
+  std::ranges::sort(rows, [&](const RowReference& left, const RowReference& right) {
+    return left.key_word != right.key_word ? left.key_word < right.key_word : get_key(left) < get_key(right);
+  });
 }
 
-Result<void> append_parsed_row(std::string_view line, const KeyRange& range, std::string& rows) {
-  // The parser takes a zero byte for the end of its input.
-  if (line.contains('\0')) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the line has a zero byte; the file must be UTF-8, not UTF-16 or binary");
-  }
-  nlohmann::json object;
-  try {
-    object = nlohmann::json::parse(line);
-  } catch (const nlohmann::json::exception& error) {
-    const std::string_view message = error.what();
-    return make_error(
-        ErrorCode::invalid_argument, "{} is not one JSON object: {:.200}", quote_key(line),
-        escape_bytes(message.substr(message.find(' ', message.find_first_of(":]", message.find("column") + 1)) + 1)));
-  }
-  Result<std::string> key = read_field(object, "key");
+Result<void> append_parsed_row(RowParser& parser, std::string_view line, const KeyRange& range, std::string& rows) {
+  RETURN_IF_ERROR(parser.parse_line(line));
+  Result<std::string> key = parser.decode_key();
   RETURN_IF_ERROR(key);
-  Result<std::string> value = read_field(object, "value");
+  Result<std::string> value = parser.decode_value();
   RETURN_IF_ERROR(value);
   if (*key < range.begin || *key >= range.end) {
     return make_error(ErrorCode::invalid_argument, "the key {} is outside the prefix {}", quote_key(*key),
@@ -63,6 +124,7 @@ Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRan
                        blocks[row.block_index].first_line_number + row.line_index);
   };
   std::string rows;
+  RowParser parser;
   std::vector<RowReference> references;
   for (RowReference row; row.block_index < blocks.size(); ++row.block_index) {
     const std::string text = std::move(blocks[row.block_index].text);
@@ -74,7 +136,7 @@ Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRan
       if (line.starts_with(kUtf8ByteOrderMark)) line.remove_prefix(kUtf8ByteOrderMark.size());
       if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
       row.offset = rows.size();
-      if (const Result<void> result = append_parsed_row(line, range, rows); !result) {
+      if (const Result<void> result = append_parsed_row(parser, line, range, rows); !result) {
         return make_error(ErrorCode::invalid_argument, "{}: {}", locate_row(row), result.error().message);
       }
       row.size = rows.size() - row.offset;
@@ -83,7 +145,7 @@ Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRan
   }
   const auto get_key = [&](const RowReference& row) { return ByteReader({&rows[row.offset], row.size}).read_string(); };
   if (std::ranges::adjacent_find(references, std::greater_equal(), get_key) == references.end()) return rows;
-  std::ranges::sort(references, {}, get_key);
+  sort_rows(references, get_key);
   if (const auto row = std::ranges::adjacent_find(references, {}, get_key); row != references.end()) {
     const auto [first, second] = std::ranges::minmax(row[0], row[1], {}, &RowReference::offset);
     return make_error(ErrorCode::invalid_argument, "{}: duplicate key {}, which is also in {}", locate_row(second),

@@ -1,7 +1,7 @@
 #include "cli/support/text.h"
 
 #include <algorithm>
-#include <charconv>
+#include <cctype>
 #include <ranges>
 
 #include "common/keys.h"
@@ -16,21 +16,25 @@ std::string encode_text(std::string_view bytes) {
 }
 
 Result<std::string> decode_text(std::string_view text) {
-  std::string bytes;
-  for (std::string_view rest = text; !rest.empty();) {
-    unsigned char byte = rest.front();
-    std::size_t length = rest.starts_with("\\\\") ? 2 : 1;
-    if (byte == '\\' && length == 1) {
-      length = 4;
-      if (rest.size() < length || rest[1] != 'x' ||
-          std::from_chars(&rest[2], &rest[2] + 2, byte, 16).ptr != &rest[2] + 2) {
-        return make_error(ErrorCode::invalid_argument, R"({} has an escape at offset {} that is neither \\ nor \xNN)",
-                          quote_key(text), text.size() - rest.size());
-      }
+  const auto is_hex_digit = [](unsigned char digit) { return std::isxdigit(digit) != 0; };
+  const auto decode_digit = [](char digit) { return (digit & 15) + 9 * (digit >> 6); };
+  std::string bytes(text);
+  char* output = bytes.data() + std::min(text.find('\\'), text.size());
+  for (std::string_view rest = text.substr(output - bytes.data()); !rest.empty(); ++output) {
+    *output = rest.front();
+    if (rest.front() != '\\') {
+      rest.remove_prefix(1);
+    } else if (rest.size() >= 4 && rest[1] == 'x' && is_hex_digit(rest[2]) && is_hex_digit(rest[3])) {
+      *output = static_cast<char>(16 * decode_digit(rest[2]) + decode_digit(rest[3]));
+      rest.remove_prefix(4);
+    } else if (rest.starts_with("\\\\")) {
+      rest.remove_prefix(2);
+    } else {
+      return make_error(ErrorCode::invalid_argument, R"({} has an escape at offset {} that is neither \\ nor \xNN)",
+                        quote_key(text), text.size() - rest.size());
     }
-    bytes += static_cast<char>(byte);
-    rest.remove_prefix(length);
   }
+  bytes.resize(output - bytes.data());
   return bytes;
 }
 
