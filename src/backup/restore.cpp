@@ -202,7 +202,7 @@ Result<RestoreResult> restore_cluster(const Database& database, const BackupDire
       verify_part(directory, manifest, options, part, std::bind_front(&ClusterLoader::record_session_end, &loader)));
   RETURN_IF_ERROR(loader.begin_restore());
   Result<Version> version =
-      import_backup_range(database, {"", std::string(kKeySpaceEnd)}, directory, manifest, options);
+      import_backup_range(database, {"", std::string(kKeySpaceEnd)}, directory, manifest, options, part);
   if (version && *version != 0) version = loader.finish_restore();
   if (version) return RestoreResult{get_manifest_totals(manifest), *version};
   return make_error(version.error().code, "{}; the restore may be incomplete: repeat this command",

@@ -47,7 +47,13 @@ CommitHeader derive_header(const Request& request) {
   if (request.kind() == Request::COMMIT && has_only_clears(request.mutations())) header.flags |= is_deletion;
   if (request.is_probe() && header.list_bytes == 0) header.flags |= is_probe;
   if (request.is_repeated()) header.flags |= is_repeated;
-  if (is_membership_request(request)) header.flags |= is_membership_change;
+  if (request.admin().has_import_step()) {
+    // These two end an import, which frees disk space.
+    const proto::ImportRequest::Step step = request.admin().import_step().step();
+    if (step == proto::ImportRequest::QUERY || step == proto::ImportRequest::ABORT) header.flags |= is_deletion;
+  } else if (is_membership_request(request)) {
+    header.flags |= is_membership_change;
+  }
   return header;
 }
 
