@@ -117,6 +117,12 @@ Future<void> PartImporter::check_range_is_empty() {
   CO_RETURN_IF_ERROR(version);
   for (KeyRange& range : *ranges) {
     while (range.begin < range.end) {
+      if (plan_.part_count > 1 && !plan_.replaces_rows) {
+        // Another part may have completed this check, and split the range into thousands of shards since.
+        std::ignore = co_await client_.refresh_state();
+        const proto::ImportJob& job = client_.get_state()->job();
+        if (is_job_active(job) && !job.parts().empty()) co_return {};
+      }
       Result<proto::RangeReply> page = co_await client_.get_raw_client().read_page(*version, range, /*limit=*/1);
       CO_RETURN_IF_ERROR(page);
       if (page->row_count() > 0) {

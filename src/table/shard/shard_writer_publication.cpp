@@ -31,6 +31,7 @@ Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr
   append_topology_row(mutations, *view_.layout.topology);
   entries_.push_back({version, mutations});
   RETURN_IF_ERROR(write_entries(plan.ingestion.ranges.empty() ? nullptr : &plan.ingestion));
+  if (!plan.ingestion.ranges.empty()) state_.shard_measurements.set_value(std::make_shared<ShardMeasurements>());
   publish_view();
   notify_readers_();
   return {};

@@ -84,13 +84,18 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
   const ShardMeasurements previous = std::exchange(shards_, {});
   auto previous_split_keys = std::exchange(load_split_keys_, {});
   const std::size_t split_key_period = previous.size() / kSplitKeysPerRound + 1;
+  const std::uint64_t durable_index =
+      decode_position(store.get_durable_metadata()).value_or(ShardPosition{}).point.index;
   ++round_;
   for (int index = 0; index < topology.shards_size(); ++index) {
     if (!is_shard_assigned(topology.shards(index), server_name_)) continue;
     const KeyRange range{topology.shards(index).begin(), std::string(get_shard_end(topology, index))};
     proto::ShardReport& report = shards_[range.begin];
     report.set_end(range.end);
-    report.set_is_measured(true);
+    // The size omits imported files until their flush. A partial total would make the leader split and move shards.
+    report.set_is_measured(std::ranges::none_of(topology.imports(), [&](const proto::ImportJob& job) {
+      return job.publication_index() > durable_index && job.begin() < range.end && range.begin < job.end();
+    }));
     report.set_size_bytes(store.estimate_size(range));
     const auto old = previous.find(range.begin);
     const bool is_unchanged = old != previous.end() && old->second.end() == range.end;
