@@ -48,6 +48,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [A history check that takes no longer than its run](history-check-speed.md)
 - [Starvation on a hot key](hot-keys.md)
 - [Identity of disks, clusters and histories](identity.md)
+- [Import and restore without the leader](import.md)
 - [Joint consensus for the log members](joint-consensus.md)
 - [Large requests](large-requests.md)
 - [The leader's link](leader-link.md)

@@ -1,0 +1,84 @@
+# Import and restore without the leader
+
+Figures are single runs on one 32-core machine whose load average was 40 to 80 from other builds, so CPU times count more than wall times.
+The figures marked *reported* come from a model-labelled review of release 0.2.0.
+
+## Problem
+
+Every loaded byte passed through the leader and the log. The leader sent 2.9 times the data of a load, and a restore reached 112 MB/s with 97% of
+the rows on three of twelve servers (reported). That extrapolates to 8 hours for loading 3 TB, however many servers there are. A prefix restore above
+10 MiB was also not atomic.
+
+## Where the state lives
+
+| Option | Verdict |
+| --- | --- |
+| System rows | A new leader must read them before it can decide any commit, and a full restore replaces them |
+| **The topology** | Chosen. Every leader and table server already has it, and lost ranges already block writes through it |
+
+Each topology difference repeats all jobs, so a job stays small: the sample is never stored, and the checksums of the shards are dropped by the next topology.
+
+Log format 3 had reserved an entry kind for the publication. It was not needed. The record carries the topology change and an ordinary `clear_range`
+commit, so the conflict index, the standbys and the log's fan-out required no change. Only the shard writer and the watch notifier recognize it.
+
+## Placement
+
+| Option | Verdict |
+| --- | --- |
+| Declare the empty shards present on their new servers | A snapshot from before the reservation may see rows there, which the new servers lack |
+| Stage on any servers, and switch the shard map at the publication | The same fault, and reads would need routing by version |
+| **Ordinary moves, all started in one record** | Chosen. They copy almost nothing, and staging does not wait for them |
+
+While a move still waited for the retention period, this made a 1 GB load take 63 s, of which staging took 6. Since copies carry their history, it takes 8 s.
+On 30 servers, the 219 moves of 80 shards ended within about 2 s.
+
+Waiting for the samples of all N parts would give the best boundaries, but parts could then not run in turn. Each part instead places the keys that no
+earlier part spans. Parts with one span but different distributions are placed badly, and left to balancing.
+
+Boundaries are frozen until the job ends. Following splits would have made a resent file differ from the first copy, and a duplicate of our own
+indistinguishable from one in the input.
+
+## Knowing that all rows are there
+
+A list of all files would have 200,000 entries for 3 TB. A sum of row hashes needs none: it is independent of how rows are divided, so the sums of the
+parts, of each replica's files and of its merged files can be compared directly. File names carry their sums. A replica therefore has no catalog that could
+disagree with its directory, and a merge that a crash interrupts is repeated with the same names.
+
+Rows travel packed, and each replica writes its own table file. Sending RocksDB files would save that CPU time, but a server would then parse a client's
+table file, and the simulator's store could not take the same path.
+
+## A full restore
+
+Resetting the client cache and the lease table in place was designed and dropped: three loaders may have reads in flight, and the publication can be rolled back.
+Instead, a publication of system rows counts as a gap in the log. A standby starts a new resolver there, and the leader gives up its lease. The cluster refuses
+clients at that time, so the election costs them nothing.
+
+## Measurements
+
+`bench --load-only` in two parts, with 300 kB of archive rows for each actor and three zones:
+
+| Table servers | Rows | Time | MiB on each server |
+| --- | --- | --- | --- |
+| 9 | 1.07 GB | 8.4 s | 390 to 440 |
+| 30 | 0.76 GB | 8.6 s | 92 to 110 |
+| 60 | 0.76 GB | 19 s | 47 to 77; the three log members have the most |
+
+The machine's CPUs bounded all three, so they show the even spread and not the scaling. With 9 servers, the loaders used 4.3 CPU seconds for each GB,
+the servers 6.5 for each GB that they stored, and the three nodes 1.8 s in all, their idle work included. The servers' profile is flat: copies between buffers, socket calls and page faults.
+
+| CPU time of one pass over JSON Lines | nlohmann's document parser | RapidJSON's reader, a sort by 8-byte key prefixes, and escapes decoded in place |
+| --- | --- | --- |
+| 1,000,000 small rows, 77 MB | 4.5 s | 1.5 s |
+| 10,000 binary values of 4 KiB, 145 MB | 2.5 s | 1.3 s |
+
+These three changes were not measured separately.
+
+## Wrong guesses
+
+- Every part checked that the range is empty. The second part did so after the first had split it, and started 5 s late with 160 shards. It now stops once another part has registered.
+- Sizes count only flushed files, so for a second after the publication the leader saw some servers as empty, and moved shards to them. Such shards are now reported as not measured.
+
+## Open
+
+Input in random order gives each shard one file for each block, and the replica merges them in one pass on one thread. For terabytes that is tens of thousands
+of small files for each shard. Merging during the staging would bound it.
