@@ -73,7 +73,7 @@ class ClusterLoader {
 
   // Returns a current version, if the cluster has no row at it.
   Result<Version> find_empty_version() const {
-    Result<Version> version = client_.confirm_version().wait();
+    Result<Version> version = reader_.confirm_version().wait();
     RETURN_IF_ERROR(version);
     for (std::string begin;;) {
       Result<proto::RangeReply> page = reader_.read_page(*version, {begin, std::string(kKeySpaceEnd)}, 1).wait();
