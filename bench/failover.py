@@ -172,7 +172,9 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
         report = engines.read_report() if engines else read_report(bench)
     faults = report["faults"]
     if not faults:
-        raise RuntimeError(f"no fault {name} was injected: the cluster was not healthy within the {duration} s of traffic")
+        raise RuntimeError(
+            f"no fault {name} was injected: the cluster was not healthy within the {duration} s of traffic"
+        )
     summary = {"fault": name, "count": len(faults), "skipped_count": options.count - len(faults)}
     for field in faults[0]:
         if field in SUMMARIZED_FIELDS + TAKEOVER_FIELDS or "snapshot" in field:
