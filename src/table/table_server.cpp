@@ -8,8 +8,11 @@ namespace tillerkv {
 TableServer::TableServer() = default;
 TableServer::~TableServer() = default;
 
-Result<std::unique_ptr<TableServer>> TableServer::open(Host& host, const TableOptions& options,
-                                                       RowStoreFactory open_rows) {
+Result<std::unique_ptr<TableServer>> TableServer::open(Host& host, TableOptions options, RowStoreFactory open_rows) {
+  // The log and the rows may share a disk.
+  const auto are_rows_full = std::make_shared<std::atomic<bool>>();
+  options.shard.handle_full_disk = [are_rows_full](bool is_full) { *are_rows_full = is_full; };
+  options.log.storage.is_space_scarce = [are_rows_full] { return are_rows_full->load(); };
   EventLoop& log_loop = host.create_loop("log");
   Identity identity{options.cluster_id, options.name, options.address, log_loop.draw_random() | 1};
   identity.zone = options.zone;

@@ -29,7 +29,7 @@ class TableServer {
  public:
   // Recovers the log. Fails if the directory belongs to another cluster or server, or cannot be read.
   // After a failure, the host's loops must not be started.
-  static Result<std::unique_ptr<TableServer>> open(Host& host, const TableOptions& options, RowStoreFactory open_rows);
+  static Result<std::unique_ptr<TableServer>> open(Host& host, TableOptions options, RowStoreFactory open_rows);
   ~TableServer();
 
   LogReplica& get_log_replica() { return *log_replica_; }

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import shutil
 import subprocess
 from pathlib import Path
@@ -122,6 +123,33 @@ def test_deletion_frees_full_row_disks(small_disks, cluster):
     wait_until(lambda: write_if_accepted(1), "the end of the refusal", timeout=5)
     cluster.write_mebibytes(20)
     cluster.check_rows()
+
+
+def test_partial_deletions_alternate_with_writes_on_full_row_disks(small_disks, cluster):
+    for table in cluster.tables:
+        table.argv += ["--version-retention", "1"]
+    move_to_disks(cluster, small_disks, keeps_log=True)
+    keys = []
+    next_keys = (b"filler/%06d" % index for index in itertools.count())
+
+    def write_if_accepted():
+        key = next(next_keys)
+        with contextlib.suppress(tillerkv.OutOfSpaceError):
+            cluster.database.run(lambda transaction: transaction.set(key, bytes(MEBIBYTE)))
+            keys.append(key)
+            return True
+
+    for _ in range(3):
+        while len(keys) < DISK_MEBIBYTES * 2 // 3:
+            wait_until(write_if_accepted, "a commit")
+        while write_if_accepted():
+            assert len(keys) < DISK_MEBIBYTES * 9 // 10, "the commits took the space for compactions"
+        cluster.database.run(lambda transaction: transaction.clear_range(keys[0], keys[50]))
+        del keys[:50]
+
+    wait_until(write_if_accepted, "a commit")
+    cluster.wait_until_healthy()
+    assert all(cluster.database.snapshot().get(key) == bytes(MEBIBYTE) for key in keys)
 
 
 def test_full_disks_refuse_commits_and_keep_serving_reads(small_disks, cluster):

@@ -9,6 +9,10 @@ namespace {
 
 // At 60,000 commits/s, the default limit on the apply lag is reached after about twice this time.
 constexpr Duration kStallTimeout = 500ms;
+// A row of 30 bytes takes this many times its size in a write buffer, by which the store counts unflushed bytes.
+constexpr std::uint64_t kCreditPerLogByte = 4;
+// Without credit the nodes refuse all writes but deletions, which proceed within this lag.
+constexpr std::int64_t kMinLagBytes = std::int64_t{256} << 10;
 
 }  // namespace
 
@@ -24,15 +28,20 @@ void CommitThrottle::set_topology(const proto::Topology& topology) {
 }
 
 void CommitThrottle::record_progress(const std::string& name, std::uint64_t applied_index,
-                                     std::int64_t committed_offset, Instant now) {
+                                     std::int64_t committed_offset, Instant now,
+                                     std::optional<std::uint64_t> space_credit) {
   Progress& server = servers_[name];
   const std::int64_t applied_offset = history_.estimate_offset(applied_index);
   std::optional<Instant> stall_start;
   if (server.is_connected && applied_index == server.applied_index && applied_offset < committed_offset) {
     stall_start = server.stall_start.value_or(now);
   }
+  std::int64_t lag_bytes = max_lag_bytes_;
+  if (space_credit)
+    lag_bytes =
+        std::min(lag_bytes, std::max(kMinLagBytes, static_cast<std::int64_t>(*space_credit / kCreditPerLogByte)));
   // The backlog of earlier leases does not count, so that a new leader can commit at once.
-  const std::int64_t window_limit = std::max<std::int64_t>(applied_offset, 0) + max_lag_bytes_;
+  const std::int64_t window_limit = std::max<std::int64_t>(applied_offset, 0) + lag_bytes;
   // A server that is far behind, as after a restart, permits half of what it applies. Commits then slow down while it
   // catches up, instead of stopping.
   std::int64_t catch_up_limit = committed_offset;
@@ -43,7 +52,7 @@ void CommitThrottle::record_progress(const std::string& name, std::uint64_t appl
   } else {
     --catch_up_limit;
   }
-  server = {true, applied_index, std::max(window_limit, std::min(catch_up_limit, committed_offset + max_lag_bytes_)),
+  server = {true, applied_index, std::max(window_limit, std::min(catch_up_limit, committed_offset + lag_bytes)),
             stall_start, stall_start && now - *stall_start >= kStallTimeout};
 }
 

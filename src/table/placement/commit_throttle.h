@@ -26,8 +26,9 @@ class CommitThrottle {
       : history_(history), max_lag_bytes_(max_lag_bytes) {}
 
   void set_topology(const proto::Topology& topology);
-  void record_progress(const std::string& name, std::uint64_t applied_index, std::int64_t committed_offset,
-                       Instant now);
+  // A low `space_credit` (RowStore::get_space_credit) reduces the permitted lag, so that the lagging commits fit in it.
+  void record_progress(const std::string& name, std::uint64_t applied_index, std::int64_t committed_offset, Instant now,
+                       std::optional<std::uint64_t> space_credit = std::nullopt);
   // For a server whose connection has closed.
   void remove_server(const std::string& name);
 

@@ -133,10 +133,11 @@ void ServerSupervisor::update_gc_state() {
   state_->gc_state.set_value(state);
 }
 
-// Commits, also that of the newest topology, may wait for the space that only a trim frees on the log disks.
+// Commits, also that of the newest topology, may wait for the space that only a trim frees on the log disks,
+// which the rows may share.
 void ServerSupervisor::trim_flushed_records() {
   const TopologyPtr& committed_topology = log_.committed_topology;
-  if (!committed_topology || (!log_.has_write_error && !is_trimming_past_dead_server_)) return;
+  if (!committed_topology || (!log_.has_write_error && !was_full_ && !is_trimming_past_dead_server_)) return;
   ClusterView view = create_view();
   view.topology = committed_topology;
   // Otherwise the log would fill the disks again.
@@ -178,7 +179,8 @@ void ServerSupervisor::handle_server_change(const ServerMonitor& monitor) {
       !is_behind_trimmed_log(*status)) {
     history_.add_sample(get_commit_sample());
     throttle_.record_progress(monitor.get_name(), status->applied_point().index(), get_committed_offset(),
-                              loop_.get_time());
+                              loop_.get_time(),
+                              status->has_space_credit() ? std::optional(status->space_credit()) : std::nullopt);
   } else {
     throttle_.remove_server(monitor.get_name());
   }

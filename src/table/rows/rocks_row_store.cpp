@@ -21,18 +21,7 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::size_t kMaxSealedBufferCount = 2;
-// On a full disk the last buffer grows by this much, for the commits that arrive before the leader learns of it.
-constexpr std::size_t kFullDiskExtraBytes = std::size_t{128} << 20;
-// Buffers are flushed in order, so the reserve must hold all that precede a deletion. It is at least this fraction of
-// the rows, and this multiple of the unflushed bytes, up to the size of full buffers.
-constexpr std::uint64_t kReserveDivisor = 8;
-constexpr std::uint64_t kUnflushedReserveFactor = 2;
-// A buffer is flushed early at this fraction of the free space or of the smallest reserve, whichever is larger.
-constexpr std::uint64_t kBufferSpaceDivisor = 8;
-constexpr std::uint64_t kMinEarlyFlushBytes = std::uint64_t{1} << 20;
-// Unflushed deletions may use the reserve if they free at least this fraction of the smallest reserve.
-constexpr std::uint64_t kMinDeletionDivisor = 4;
+constexpr std::size_t kMaxSealedBufferCount = DiskBudget::kBufferCount - 1;
 // A flush that fails takes all free space while it runs, so the pause before the next one is this many times as long.
 constexpr int kFlushRetryFactor = 10;
 constexpr std::int64_t kMaxScannedKeys = 100'000;
@@ -43,8 +32,6 @@ constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
-// A compaction of overwrites borrows the reserve only this long after the last flush: a writer may soon need it.
-constexpr Duration kMinIdleDuration = 10s;
 constexpr Duration kErasedLoadInterval = 5s;
 constexpr Duration kMinFullDiskPollInterval = 10ms;
 constexpr Duration kCompactionPollInterval = 10ms;
@@ -95,8 +82,6 @@ class RocksRowStore final : public RowStore {
     is_preloading_cache_ = state->generation != 0 && !is_out_of_space_;
     durable_metadata_ = active_metadata_ = state->metadata;
     active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
-    empty_buffer_bytes_ = active_buffer_->get_charged_bytes();
-    covered_buffer_bytes_ = directory_.get_reserve_bytes() / kUnflushedReserveFactor;
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
     detect_damaged_tables();
     measure_disk(database_.measure_history(*view_->flushed, gc_watermark_));
@@ -106,7 +91,7 @@ class RocksRowStore final : public RowStore {
 
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
     const std::lock_guard write_lock(write_mutex_);
-    if (has_failed_ || active_buffer_->get_charged_bytes() >= buffer_limit_bytes_) RETURN_IF_ERROR(seal_buffer());
+    if (has_failed_ || is_buffer_full()) RETURN_IF_ERROR(seal_buffer());
     return write_entries(entries, metadata);
   }
 
@@ -118,7 +103,7 @@ class RocksRowStore final : public RowStore {
     const auto has_unsealed_overlap = [&] {
       return std::ranges::any_of(ingestion.ranges, [&](const KeyRange& range) { return has_unsealed_write(range); });
     };
-    if (has_failed_ || active_buffer_->get_charged_bytes() >= buffer_limit_bytes_ || has_unsealed_overlap()) {
+    if (has_failed_ || is_buffer_full() || has_unsealed_overlap()) {
       RETURN_IF_ERROR(seal_buffer());
       if (has_unsealed_overlap()) return make_error(ErrorCode::out_of_space, "all write buffers wait for disk space");
     }
@@ -157,10 +142,12 @@ class RocksRowStore final : public RowStore {
   }
 
   std::optional<Error> get_space_error() const override {
-    if (!is_out_of_space_) return std::nullopt;
+    if (!is_out_of_space_) return budget_.get_error();
     const std::lock_guard lock(mutex_);
     return result_ || has_failed_ ? std::nullopt : std::optional(result_.error());
   }
+
+  std::optional<std::uint64_t> get_space_credit() const override { return is_out_of_space_ ? 0 : budget_.get_credit(); }
 
   std::string get_durable_metadata() const override {
     const std::lock_guard lock(mutex_);
@@ -252,7 +239,7 @@ class RocksRowStore final : public RowStore {
             .is_flush_behind = is_flush_behind(),
             .is_write_stalled = is_write_stalled_,
             .is_preloading_cache = is_preloading_cache_,
-            .is_out_of_space = is_out_of_space_,
+            .is_out_of_space = is_out_of_space_ || budget_.is_exhausted(),
             .needs_erased_space = is_nearly_full && directory_.has_erased_database(),
             .pins = get_pin_usage()};
   }
@@ -291,6 +278,7 @@ class RocksRowStore final : public RowStore {
     std::shared_ptr<const WriteBuffer> buffer;
     std::string metadata;
     Ingestions ingestions;
+    std::uint64_t bytes = 0;
   };
 
   struct PendingMutation {
@@ -471,9 +459,8 @@ class RocksRowStore final : public RowStore {
     }
     const std::size_t new_bytes = std::max(old_bytes, active_buffer_->get_charged_bytes());
     database_.get_write_pacer().record_buffered_bytes(new_bytes - old_bytes, WritePacer::Clock::now());
-    active_bytes_ = new_bytes;
-    // A burst could otherwise exceed the reserve before the background thread measures the disk again.
-    if (new_bytes / kMinEarlyFlushBytes != old_bytes / kMinEarlyFlushBytes) update_buffer_limit();
+    active_bytes_ += new_bytes - old_bytes;
+    budget_.add_unflushed_bytes(new_bytes - old_bytes);
     active_metadata_ = metadata;
     has_unsealed_writes_ = true;
     return {};
@@ -559,13 +546,13 @@ class RocksRowStore final : public RowStore {
     is_write_stalled_ = false;
     if (has_failed_) return result_;
     if (sealed_buffers_.size() >= kMaxSealedBufferCount) {
-      return active_buffer_->get_charged_bytes() < write_buffer_bytes_ + kFullDiskExtraBytes ? Result<void>() : result_;
+      return active_buffer_->get_charged_bytes() < write_buffer_bytes_ + DiskBudget::kExtraBufferBytes ? Result<void>()
+                                                                                                       : result_;
     }
     modify_view([&](ReadView& view) { view.buffers.insert(view.buffers.begin(), next_buffer); });
-    sealed_buffers_.push_back(
-        {std::exchange(active_buffer_, next_buffer), active_metadata_, std::exchange(active_ingestions_, {})});
+    sealed_buffers_.push_back({std::exchange(active_buffer_, next_buffer), active_metadata_,
+                               std::exchange(active_ingestions_, {}), active_bytes_.exchange(0)});
     ++sealed_count_;
-    active_bytes_ = 0;
     has_unsealed_writes_ = false;
     state_changed_.notify_all();
     return {};
@@ -622,103 +609,96 @@ class RocksRowStore final : public RowStore {
     disk_bytes_ = usage.total_bytes + erased_bytes;
     // erased_bytes includes the saved records, so they take at most half of the space that the rebuild leaves free.
     has_record_space_ = erased_bytes != 0 && erased_bytes < usage.total_bytes + directory_.measure_free_bytes();
-    update_buffer_limit();
+    update_budget(usage);
   }
 
-  void update_buffer_limit() {
-    const std::uint64_t space_bytes = std::max(directory_.measure_free_bytes(), disk_bytes_ / kReserveDivisor);
-    buffer_limit_bytes_ = std::min(
-        write_buffer_bytes_, empty_buffer_bytes_ + std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));
+  void update_budget(const HistoryUsage& usage) {
+    const std::uint64_t step_bytes = database_.get_compactor().sum_step_bytes();
+    const std::uint64_t table_bytes =
+        step_bytes == 0 ? usage.database_bytes : database_.get_compactor().sum_table_bytes();
+    budget_.set_usage({.store_bytes = disk_bytes_,
+                       .expiring_bytes = usage.total_bytes - usage.database_bytes - usage.pins.bytes,
+                       .step_bytes = step_bytes,
+                       .written_step_bytes = usage.database_bytes - std::min(usage.database_bytes, table_bytes)});
   }
 
-  // While flushes wait for space, a compaction may take it only if it discards deleted rows, or no history keeps its
-  // inputs.
+  // Requires: write_mutex_ is held.
+  bool is_buffer_full() const {
+    return active_buffer_->get_charged_bytes() >= write_buffer_bytes_ ||
+           active_bytes_ >= budget_.get_max_buffer_bytes();
+  }
+
+  bool is_flushing_deletions() const { return durable_count_ < deletion_flush_count_; }
+
+  // Also resizes the reserve. Both wait for a flush of deletions, unless flushed deletions can free space first.
   Result<void> advance_compaction() {
-    const bool has_history = get_view()->flushed->history.get_oldest_version().has_value();
-    const bool should_keep_space = (is_out_of_space_ && has_history) || durable_count_ < reserved_flush_count_;
-    const bool can_start_steps = !should_keep_space || database_.get_compactor().has_reclaimable_rows();
-    const bool is_idle =
-        (active_bytes_ == 0 || is_out_of_space_) && std::chrono::steady_clock::now() >= flush_time_ + kMinIdleDuration;
-    return database_.advance_compaction(history_usage_, retired_states_, can_start_steps, has_history || !is_idle);
-  }
-
-  // Whether a running step would compete for the reserve, or with the test write.
-  bool is_free_space_committed() {
     const Compactor& compactor = database_.get_compactor();
-    return compactor.needs_free_space() ||
-           (compactor.has_running_step() &&
-            directory_.measure_free_bytes() < compactor.sum_step_bytes() + RowsDirectory::kProbeBytes);
+    const bool can_start_steps = !is_flushing_deletions() || compactor.has_reclaimable_rows();
+    RETURN_IF_ERROR(database_.advance_compaction(history_usage_, retired_states_,
+                                                 can_start_steps ? budget_.get_compaction_space(is_out_of_space_) : 0));
+    update_budget(history_usage_);
+    if (!is_flushing_deletions()) budget_.maintain_reserve(compactor.sum_step_bytes());
+    return {};
   }
 
-  // Discards deleted rows, and resumes flushing when the disk accepts writes.
+  // Requires: mutex_ is held.
+  bool has_flush_space() const {
+    return sealed_buffers_.empty() || is_flushing_deletions() || budget_.can_flush(sealed_buffers_.front().bytes);
+  }
+
+  // Compacts, and resumes flushing when the disk has space. Buffers that shrink the rows may take all of it.
   Result<void> run_full_disk_step() {
-    if (database_.is_writable()) {
-      RETURN_IF_ERROR(advance_compaction());
-      if (is_free_space_committed()) return {};
-    }
-    if (const std::uint64_t reserve_bytes = directory_.get_reserve_bytes();
-        reserve_bytes > 0 && estimate_unflushed_deletions() >=
-                                 std::min(reserve_bytes, disk_bytes_ / kReserveDivisor) / kMinDeletionDivisor) {
-      LOG_INFO("releasing the reserve of {} bytes to flush deletions", reserve_bytes);
+    if (database_.is_writable()) RETURN_IF_ERROR(advance_compaction());
+    if (database_.is_writable() && database_.get_compactor().has_running_step() && !budget_.can_flush(0)) return {};
+    if (!is_flushing_deletions() && do_buffers_shrink_rows()) {
+      LOG_INFO("releasing the reserve of {} bytes to flush deletions", directory_.get_reserve_bytes());
       directory_.resize_reserve(0);
-      is_reserve_in_use_ = true;
       const std::lock_guard lock(mutex_);
-      reserved_flush_count_ = sealed_count_ + (active_bytes_ > 0 ? 1 : 0);
-    } else if (std::chrono::steady_clock::now() < flush_retry_time_ || !directory_.probe_disk()) {
+      deletion_flush_count_ = sealed_count_ + (active_bytes_ > 0 ? 1 : 0);
+    } else if (!can_resume_flushes()) {
       return {};
     }
     if (!database_.is_writable()) return make_error(ErrorCode::unavailable, "the disk was full and has space again");
+    flush_retry_time_.reset();
     const std::lock_guard lock(mutex_);
     if (!has_failed_) result_ = {};
     is_out_of_space_ = false;
     return {};
   }
 
-  std::uint64_t estimate_unflushed_deletions() {
+  bool can_resume_flushes() {
+    if (const std::lock_guard lock(mutex_); database_.is_writable() && !has_flush_space()) return false;
+    if (database_.is_writable() && !flush_retry_time_) return true;
+    // A write has failed, which the free space does not predict for a quota.
+    return std::chrono::steady_clock::now() >= flush_retry_time_ && directory_.probe_disk();
+  }
+
+  bool do_buffers_shrink_rows() {
     // On a full disk, no holder of this mutex waits for a flush.
     const std::lock_guard write_lock(write_mutex_);
-    const std::shared_ptr<const ReadView> view = get_view();
-    std::uint64_t bytes = 0;
-    for (const auto& buffer : view->buffers) bytes += database_.estimate_deleted_bytes(*view->flushed, *buffer);
-    return bytes;
-  }
-
-  void maintain_reserve() {
-    if (durable_count_ < reserved_flush_count_) return;
-    if (get_view()->buffers.size() == 1 && !database_.get_compactor().has_running_step()) is_reserve_in_use_ = false;
-    if (is_reserve_in_use_ || database_.get_compactor().needs_free_space()) return;
-    const std::uint64_t max_bytes = (kMaxSealedBufferCount + 1) * write_buffer_bytes_ + kFullDiskExtraBytes;
-    // It does not shrink with each flush, only with the buffers' limit. Until the first flush it covers the
-    // buffers that a restart has lost, because the owner writes them again.
-    if (durable_count_ > 0) covered_buffer_bytes_ = std::min<std::uint64_t>(covered_buffer_bytes_, buffer_limit_bytes_);
-    covered_buffer_bytes_ = std::max(covered_buffer_bytes_, sum_unflushed_bytes());
-    directory_.resize_reserve(
-        std::min(max_bytes, std::max(disk_bytes_ / kReserveDivisor, kUnflushedReserveFactor * covered_buffer_bytes_)));
-  }
-
-  std::uint64_t sum_unflushed_bytes() const {
-    const std::lock_guard lock(mutex_);
-    std::uint64_t bytes = active_bytes_;
-    for (const SealedBuffer& sealed : sealed_buffers_)
-      bytes += sealed.buffer->get_charged_bytes() - empty_buffer_bytes_;
-    return bytes;
+    return database_.do_buffers_shrink_rows(*get_view());
   }
 
   // A flush into the reserve omits a history that has already expired, because that holds the buffer's deleted rows.
   bool needs_history(const WriteBuffer& buffer) const {
     const std::shared_ptr<const FlushedState> flushed = get_view()->flushed;
-    return durable_count_ >= reserved_flush_count_ || flushed->history.get_oldest_version().has_value() ||
+    return !is_flushing_deletions() || flushed->history.get_oldest_version().has_value() ||
            gc_watermark_ < std::max(flushed->version, buffer.get_max_version());
   }
 
   Result<void> run_background_step() {
     preload_cache();
-    maintain_reserve();
     RETURN_IF_ERROR(advance_compaction());
-    // A step that has just ended may have borrowed from the reserve.
-    maintain_reserve();
     const auto sealed = wait_for_sealed_buffer();
     if (!sealed) return {};
+    const std::uint64_t step_bytes = database_.get_compactor().sum_step_bytes();
+    budget_.measure_space();
+    if (const std::lock_guard lock(mutex_); !has_flush_space()) {
+      if (step_bytes > 0) return {};
+      return make_error(ErrorCode::out_of_space, "a flush of {} bytes would leave no disk space for compactions",
+                        sealed->bytes);
+    }
+    budget_.claim_space(sealed->bytes + step_bytes, /*is_loan=*/false);
     const auto start_time = std::chrono::steady_clock::now();
     const auto retention_deadline = start_time + kBufferRetention;
     const Version retention_version = get_retained_versions(gc_watermark_).retention_version;
@@ -726,7 +706,7 @@ class RocksRowStore final : public RowStore {
                                         needs_history(*sealed->buffer), sealed->ingestions);
     if (!state) flush_retry_time_ = start_time + kFlushRetryFactor * (std::chrono::steady_clock::now() - start_time);
     RETURN_IF_ERROR(state);
-    flush_time_ = start_time;
+    budget_.remove_unflushed_bytes(sealed->bytes);
     full_disk_poll_interval_ = kMinFullDiskPollInterval;
     {
       std::unique_lock lock(mutex_);
@@ -748,7 +728,8 @@ class RocksRowStore final : public RowStore {
     const auto deadline = std::chrono::steady_clock::now() + kPollInterval;
     std::unique_lock lock(mutex_);
     while (!is_closing_) {
-      if (!sealed_buffers_.empty() && !compactor.is_behind()) return sealed_buffers_.front();
+      const bool needs_step = compactor.is_behind() || (compactor.has_running_step() && !has_flush_space());
+      if (!sealed_buffers_.empty() && !needs_step) return sealed_buffers_.front();
       const bool has_other_work = gc_watermark_ >= collection_gc_watermark_ || compactor.has_finished_step();
       if (has_other_work || std::chrono::steady_clock::now() >= deadline) break;
       state_changed_.wait_for(lock, compactor.has_running_step() ? kCompactionPollInterval : kPollInterval);
@@ -801,20 +782,17 @@ class RocksRowStore final : public RowStore {
   MappingPool mapping_pool_;
   RowDatabase database_;
   RowsDirectory& directory_ = database_.get_directory();
+  DiskBudget& budget_ = database_.get_budget();
   DamageDetector& damage_detector_ = database_.get_damage_detector();
-  // These four are used only by the background thread.
+  // These three are used only by the background thread.
   std::optional<CachePreloader> preloader_;
-  std::chrono::steady_clock::time_point flush_retry_time_;
+  std::optional<Instant> flush_retry_time_;
   Duration full_disk_poll_interval_ = kMinFullDiskPollInterval;
-  bool is_reserve_in_use_ = false;          // Until the flushes and compactions that follow its release have ended.
   RetiredStates retired_states_;            // Likewise.
   Version measured_min_version_ = 0;        // Likewise.
-  Instant flush_time_;                      // Likewise.
   Instant erased_load_time_;                // Likewise.
-  std::uint64_t covered_buffer_bytes_ = 0;  // Likewise.
-  std::uint64_t reserved_flush_count_ = 0;  // Likewise. The durable_count_ for which the reserve was released.
+  std::uint64_t deletion_flush_count_ = 0;  // Likewise. The durable_count_ for which the reserve was released.
   bool is_rebuild_suspended_ = false;       // Constant once the store is open.
-  std::size_t empty_buffer_bytes_ = 0;      // Likewise. The charged bytes that take no disk space.
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;
@@ -827,7 +805,6 @@ class RocksRowStore final : public RowStore {
   std::atomic<std::uint64_t> saved_index_ = 0;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<std::uint64_t> active_bytes_ = 0;
-  std::atomic<std::uint64_t> buffer_limit_bytes_ = 0;
   std::atomic<Version> gc_watermark_ = 0;
   // The GC watermark at which the background thread can delete history.
   std::atomic<Version> collection_gc_watermark_ = kNewestVersion;

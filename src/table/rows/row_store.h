@@ -62,7 +62,7 @@ struct RowStoreStatistics {
   bool is_flush_behind = false;       // Writes will stall once they fill the last buffer.
   bool is_write_stalled = false;
   bool is_preloading_cache = false;  // Reads cost several times as much until the preload ends.
-  bool is_out_of_space = false;      // flush_writes would fail without waiting.
+  bool is_out_of_space = false;      // get_space_error returns an error.
   bool needs_erased_space = false;   // The disk is nearly full, and release_erased_rows would free space.
   PinUsage pins;
 };
@@ -92,8 +92,10 @@ class RowStore {
   // Makes all completed writes durable. Writes continue meanwhile. After out_of_space, reads still work, writes
   // succeed while they fit in memory, and the call can be repeated.
   virtual Result<void> flush_writes() = 0;
-  // The out_of_space error for which flushes are waiting. Does not block.
+  // Returns out_of_space while flushes wait for space, or further writes should be deletions. Does not block.
   virtual std::optional<Error> get_space_error() const { return std::nullopt; }
+  // The bytes that can be written before get_space_error returns an error. Does not block.
+  virtual std::optional<std::uint64_t> get_space_credit() const { return std::nullopt; }
   // The metadata of the newest write that is known to be durable; empty if there is none. Does not block.
   virtual std::string get_durable_metadata() const = 0;
 

@@ -195,14 +195,17 @@ void LogApplier::advance_repair() {
 // Reopening would discard the applied records in memory, and with them the only readable copy of the newest version.
 void LogApplier::record_full_disk(const Error& error) {
   count_probe("shard_flush_out_of_space");
-  if (!std::exchange(has_reported_error_, true)) LOG_ERROR("the row store cannot flush: {}", error.message);
+  options_.handle_full_disk(true);
+  if (!std::exchange(has_reported_error_, true)) LOG_ERROR("the row store lacks disk space: {}", error.message);
   state_.store_error.set_value(damage_.value_or(error));
   needs_prompt_flush_ = true;
 }
 
 void LogApplier::clear_error() {
+  if (const auto error = store_->get_space_error()) return record_full_disk(*error);
   if (damage_ || !std::exchange(has_reported_error_, false)) return;
   LOG_INFO("the row store works again");
+  options_.handle_full_disk(false);
   state_.store_error.set_value(std::nullopt);
 }
 

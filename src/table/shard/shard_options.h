@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "common/time.h"
 
@@ -15,6 +16,8 @@ struct ShardOptions {
   // The rows are flushed when either limit is reached, which bounds the log that a restart replays.
   Duration flush_interval = 30s;
   std::uint64_t flush_bytes = std::uint64_t{1} << 30;
+  // Called on the apply thread when the rows begin or cease to lack disk space.
+  std::function<void(bool is_full)> handle_full_disk = [](bool /*is_full*/) {};
   // Limits on the copying of missing ranges from other replicas.
   std::uint64_t copy_bytes_per_second = std::uint64_t{100} << 20;
   // Small rows cost CPU time long before they reach the limit in bytes.

@@ -112,6 +112,8 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   status.set_is_copy_rate_limited(now < state_.copy_resume_time.load());
   status.set_disk_bytes(statistics.disk_bytes);
   status.set_free_disk_bytes(statistics.free_disk_bytes);
+  if (const auto credit = view->store ? view->store->get_space_credit() : std::nullopt)
+    status.set_space_credit(*credit);
   if (now >= subscriber.expiry_time || durable_metadata != subscriber.durable_metadata ||
       status.topology_index() != subscriber.topology_index || view->revocation_count != subscriber.revocation_count) {
     subscriber = {std::move(durable_metadata), status.topology_index(), view->revocation_count,

@@ -331,14 +331,14 @@ TEST_F(UnreplacedServerTest, LogDisksFillOnlyOnce) {
   EXPECT_EQ(probe_counts["log_write_failed"], 0);
 }
 
-// Expected failure. See journal/bugs/shared-disk-stays-full.md. The rows can flush once the log has deleted a file.
-TEST_F(UnreplacedServerTest, ExpectedFailureTrimmedLogLeavesNoSpaceForRowsOnSharedDisk) {
+// The rows can flush once the log has deleted a file.
+TEST_F(UnreplacedServerTest, TrimmedLogLeavesSpaceForRowsOnSharedDisk) {
   const auto count_files = [&](int index) { return get_table(index).disk.list_directory("/data/log").value().size(); };
   const std::array full_counts{count_files(0), count_files(1)};
   const bool is_committed = write_paced_values([&] {
     for (const int index : {0, 1}) get_table(index).row_faults.is_disk_full = count_files(index) >= full_counts[index];
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+  EXPECT_TRUE(is_committed);
 }
 
 // The parameter is true for a disk that hangs, and false for one that returns errors.

@@ -202,6 +202,22 @@ TEST_F(TableManagerTest, ThrottlesOnFailingStoresAndNamesTheError) {
   EXPECT_GE(run_steps(100), 980);
 }
 
+TEST(CommitThrottleTest, LimitsLagToSpaceCreditOfSecondBestReplica) {
+  constexpr std::int64_t kMaxLagBytes = 32 << 20;
+  const LogSizeHistory history({1, 0}, 1, kMaxLagBytes);
+  proto::Topology topology;
+  proto::Shard& shard = *topology.add_shards();
+  for (const char* name : {"full", "limiting", "unknown"}) shard.add_replicas(name);
+  CommitThrottle throttle(history, kMaxLagBytes);
+  throttle.set_topology(topology);
+  throttle.record_progress("full", 1, 0, Instant(), 0);
+  throttle.record_progress("unknown", 1, 0, Instant());
+  for (const auto& [credit, expected_offset] : {std::pair(1 << 30, 32 << 20), {8 << 20, 2 << 20}, {0, 256 << 10}}) {
+    throttle.record_progress("limiting", 1, 0, Instant(), credit);
+    EXPECT_EQ(throttle.compute_limit().value_or(CommitThrottle::Limit{}).offset, expected_offset);
+  }
+}
+
 TEST_F(TableManagerTest, StalledReplicaThrottlesNothingWhileAnotherApplies) {
   servers_[2].host.crash();
   servers_[1].has_log_source = true;

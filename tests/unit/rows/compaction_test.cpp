@@ -151,19 +151,6 @@ class SmallDiskTest : public CompactionTest {
     require_success(database.flush_buffer(*state, buffer, "", version_));
   }
 
-  // Flushes a row of `value_bytes` and a deletion whose compaction does not fit, on a full disk with a reserve of 4
-  // MiB.
-  void flush_deletion_into_reserve(std::size_t value_bytes) {
-    open_store_with_large_file();
-    store_.reset();
-    RowsDirectory(options_.directory).resize_reserve(std::uint64_t{4} << 20);
-    fill_disk(/*free_bytes=*/256 << 10);
-    reopen_store();
-    write_version(++version_, pack_mutations({{MutationType::set, "new", std::string(value_bytes, 'v')},
-                                              {MutationType::clear_range, "", make_row_key(kRowCount / 10)}}));
-    ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
-  }
-
   static constexpr int kPartCount = 20;
   std::unique_ptr<FILE, int (*)(FILE*)> holder_{nullptr, pclose};
   pid_t holder_pid_ = 0;
@@ -190,32 +177,10 @@ TEST_F(OverwrittenDiskTest, FlushesResumeWhenHistoryHasExpired) {
   }
 }
 
-TEST_F(OverwrittenDiskTest, CompactionBorrowsReserveOnlyTenSecondsAfterLastFlush) {
-  // The reserve is 1/8 of the store, which includes this file.
-  std::ofstream(options_.directory + "/newest/padding") << std::string(std::size_t{41} << 20, 'p');
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/4"); }));
-  // The reserve is complete once the store is closed.
-  reopen_store();
-  write_rows(/*stride=*/50, 'a');
-  const std::uint64_t live_bytes = estimate_total_size();
-  fill_disk(/*free_bytes=*/live_bytes * 3 / 2);
-  const auto start_time = std::chrono::steady_clock::now();
-  write_rows(/*stride=*/50, 'b');
-  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(3 * live_bytes, 'v')}}));
-  ASSERT_FALSE(store_->flush_writes());
-  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(options_.directory + "/reserve/4"); }));
-  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 10s);
-}
-
-// Known issue: the flush waits for a compaction that may borrow the reserve only 10 s after the last flush.
-TEST_F(OverwrittenDiskTest, ExpectedFailureResumesOverwritesWithoutDelay) {
-  // The reserve is 1/8 of the store, which includes the size of this sparse file.
-  const std::string padding_path = options_.directory + "/newest/padding";
-  std::ofstream(padding_path).close();
-  std::filesystem::resize_file(padding_path, std::uint64_t{400} << 20);
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/30"); }));
-  reopen_store();
+TEST_F(OverwrittenDiskTest, ResumesOverwritesWithoutDelay) {
   write_rows(/*stride=*/3, 'a');
+  store_.reset();
+  RowsDirectory(options_.directory).resize_reserve(std::uint64_t{31} << 20);
   reopen_store();
   fill_disk(/*free_bytes=*/estimate_total_size() + (512 << 10));
   const auto start_time = std::chrono::steady_clock::now();
@@ -223,7 +188,7 @@ TEST_F(OverwrittenDiskTest, ExpectedFailureResumesOverwritesWithoutDelay) {
   write_version(++version_, pack_mutations({{MutationType::set, make_row_key(0), std::string(1 << 20, 'c')}}));
   ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
   const auto flush_delay = std::chrono::steady_clock::now() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(flush_delay, 10s), "flush_delay");
+  EXPECT_LT(flush_delay, 10s);
 }
 
 TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
@@ -461,24 +426,6 @@ TEST_F(CompactionTest, DeletesInputsOfCompactionThatEndsDuringLookup) {
   EXPECT_FALSE(std::filesystem::exists(options_.directory + inputs.at(0).name));
 }
 
-TEST_F(CompactionTest, CompactionOfOverwritesBorrowsReserveOnlyWithoutHistory) {
-  const auto database = open_database(make_rows_options(options_.cache_bytes, options_.write_buffer_bytes),
-                                      options_.directory, /*is_read_only=*/false)
-                            .value();
-  for (const char* value : {"old", "new"})
-    ASSERT_TRUE(database->Put({}, "key", value).ok() && database->Flush({}).ok());
-  Compactor compactor(*database, options_.write_buffer_bytes, /*deleted_bytes=*/0);
-  for (const bool has_history : {true, false}) {
-    std::uint64_t borrowed_bytes = 0;
-    require_success(
-        compactor.advance_compactions({.reserve_bytes = kRowsBytes,
-                                       .borrow_reserve = [&](std::uint64_t bytes) { borrowed_bytes += bytes; },
-                                       .protects_reserve = has_history}));
-    EXPECT_EQ(compactor.has_running_step(), !has_history);
-    EXPECT_EQ(borrowed_bytes > 0, !has_history);
-  }
-}
-
 // Like the listener of RowDatabase, keeps the database writable after a failed compaction.
 struct BackgroundErrorSuppressor final : rocksdb::EventListener {
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
@@ -551,15 +498,41 @@ TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterWritesThatExceedReserve
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_flushed), "is_flushed");
 }
 
-// Known issue: writes resume although the rows before a deletion have taken the reserve.
-TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterPartialDeletionUsedReserve) {
-  ASSERT_NO_FATAL_FAILURE(flush_deletion_into_reserve(/*value_bytes=*/3500 << 10));
-  write_version(++version_, pack_mutations({{MutationType::set, "next", std::string(std::size_t{2} << 20, 'v')}}));
-  write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
-  require_success(store_->raise_gc_watermark(version_));
+TEST_F(SmallDiskTest, FlushesDeletionAfterPartialDeletionOnFullDisk) {
+  open_store_with_large_file();
+  store_.reset();
+  RowsDirectory(options_.directory).resize_reserve(std::uint64_t{4} << 20);
+  fill_disk(/*free_bytes=*/256 << 10);
+  reopen_store();
+  // The compaction of this deletion does not fit.
+  write_version(++version_, pack_mutations({{MutationType::set, "new", std::string(3500 << 10, 'v')},
+                                            {MutationType::clear_range, "", make_row_key(kRowCount / 10)}}));
+  EXPECT_FALSE(store_->flush_writes());
   std::this_thread::sleep_for(std::chrono::seconds(3));
-  const bool is_flushed = store_->flush_writes().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_flushed), "is_flushed");
+  EXPECT_EQ(store_->get_space_credit(), 0);
+  EXPECT_TRUE(store_->get_space_error());
+  require_success(store_->raise_gc_watermark(version_ + 1));
+  expect_deletion_frees_space(kRowsBytes / 2);
+}
+
+// The writer obeys the credit as a leader does. It alternates between filling the disk and deleting a part of the rows.
+TEST_F(OverwrittenDiskTest, FlushesAllWritesWithinCredit) {
+  int first_index = 0;
+  int end_index = 0;
+  for (int round = 0; round < 4; ++round) {
+    while (store_->get_space_credit() > 0) {
+      write_version(++version_,
+                    pack_mutations({{MutationType::set, make_row_key(end_index++), std::string(kValueBytes, 'v')}}));
+      require_success(store_->raise_gc_watermark(version_));
+    }
+    require_success(store_->raise_gc_watermark(version_));
+    ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+    EXPECT_GT((end_index - first_index) * kValueBytes, disk_bytes_ / 2);
+    first_index += (end_index - first_index) / 5;
+    clear_first_rows(first_index);
+    ASSERT_TRUE(wait_until([&] { return store_->get_space_credit() > 0 && !store_->get_space_error(); }));
+  }
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), end_index - first_index);
 }
 
 TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {

@@ -19,6 +19,8 @@ struct LogStorageOptions {
   // Recovery reads the segments that hold this much of the newest data, and those with uncommitted records. For the
   // others it reads a summary.
   std::size_t scanned_tail_bytes = std::size_t{128} << 20;
+  // Optional and thread-safe. While it returns true, the log keeps only one spare segment.
+  std::function<bool()> is_space_scarce;
 };
 
 // The durable state of a log replica: consecutive records in recycled, preallocated segments, and one small state

@@ -94,6 +94,9 @@ Result<void> SegmentPool::prepare_spare() {
   std::uint64_t block_count = 0;
   {
     const std::scoped_lock lock(mutex_);
+    for (; spares_.size() > 1 && options_.is_space_scarce && options_.is_space_scarce(); spares_.pop_back()) {
+      obsolete_files_.push_back(std::move(spares_.back()));
+    }
     if (!spares_.empty()) return {};
     block_count = next_block_count_;
   }

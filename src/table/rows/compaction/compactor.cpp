@@ -47,10 +47,7 @@ void Compactor::record_deletions(std::uint64_t bytes, std::vector<KeyRange> clea
 Result<void> Compactor::advance_compactions(const Conditions& conditions) {
   RETURN_IF_ERROR(collect_steps());
   RETURN_IF_ERROR(delete_cleared_files(conditions));
-  if (!has_running_step()) {
-    is_space_exclusive_ = false;
-    RETURN_IF_ERROR(convert_status(delete_obsolete_files(database_)));
-  }
+  if (!has_running_step()) RETURN_IF_ERROR(convert_status(delete_obsolete_files(database_)));
   const Levels levels = list_levels();
   const CompactionLimits limits =
       compute_compaction_limits(levels, write_buffer_bytes_, conditions.free_bytes + conditions.replaced_bytes);
@@ -58,10 +55,6 @@ Result<void> Compactor::advance_compactions(const Conditions& conditions) {
   const std::uint64_t min_spare_bytes = std::max(bytes - levels.back().size, bytes / kMinSpareSpaceDivisor);
   is_backlog_large_ = count_runs(levels) >= kMaxRunCount || limits.spare_bytes < min_spare_bytes;
   needs_full_speed_ = count_runs(levels) >= kFullSpeedRunCount || limits.spare_bytes < 2 * min_spare_bytes;
-  available_bytes_ = conditions.free_bytes;
-  start_steps(levels, limits, conditions);
-  if (has_running_step() || (conditions.protects_reserve && !has_reclaimable_rows())) return {};
-  available_bytes_ += conditions.reserve_bytes;
   start_steps(levels, limits, conditions);
   if (has_running_step()) return {};
   if (has_reclaimable_rows()) {
@@ -128,7 +121,7 @@ bool Compactor::has_reclaimable_rows() const {
   return deleted_bytes_ > 0 && deleted_bytes_ > sum_level_bytes(list_levels()) / kMinDeletionDivisor;
 }
 
-bool Compactor::is_behind() const { return (is_backlog_large_ || is_space_exclusive_) && has_running_step(); }
+bool Compactor::is_behind() const { return is_backlog_large_ && has_running_step(); }
 
 bool Compactor::has_snapshot_below(rocksdb::SequenceNumber sequence) const {
   std::uint64_t snapshot_count = 0;
@@ -208,7 +201,7 @@ bool Compactor::schedule_single_step_compaction(const Levels& levels, Compaction
                                                 const Conditions& conditions) {
   const std::uint64_t bytes = sum_level_bytes(levels);
   const std::uint64_t live_bytes = bytes - std::min(bytes, deleted_bytes_);
-  if (add_space_margin(bytes) <= available_bytes_ || add_space_margin(live_bytes) >= available_bytes_ ||
+  if (add_space_margin(bytes) <= conditions.free_bytes || add_space_margin(live_bytes) >= conditions.free_bytes ||
       live_bytes > kMaxSingleStepBufferCount * write_buffer_bytes_) {
     return false;
   }
@@ -223,7 +216,6 @@ bool Compactor::schedule_single_step_compaction(const Levels& levels, Compaction
           .live_bytes = live_bytes};
   limits.step_bytes = bytes;
   if (!start_step(job, levels, limits, conditions) || !job.step_status.valid()) return false;
-  is_space_exclusive_ = true;
   jobs_.clear();
   jobs_.push_back(std::move(job));
   return true;
@@ -243,16 +235,12 @@ bool Compactor::start_step(Job& job, const Levels& levels, const CompactionLimit
       return true;
   }
   if (!step) return false;
-  const std::uint64_t output_bytes = job.live_bytes.value_or(step->input_bytes);
+  const std::uint64_t step_bytes = add_space_margin(job.live_bytes.value_or(step->input_bytes));
   // Replaced files may take half of the spare space. Beyond that, only level 0 is compacted until checkpoints expire.
-  const std::uint64_t required_bytes = add_space_margin(output_bytes) + sum_step_bytes() +
-                                       (job.compaction.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
-  if (required_bytes > available_bytes_ || needs_free_space()) return true;
-  if (required_bytes > conditions.free_bytes) {
-    conditions.borrow_reserve(required_bytes - conditions.free_bytes);
-    is_space_exclusive_ = true;
-  }
-  job.step_bytes = output_bytes;
+  const std::uint64_t replaced_bytes = job.compaction.level0_file_count > 0 ? 0 : conditions.replaced_bytes;
+  if (step_bytes + sum_step_bytes() + replaced_bytes > conditions.free_bytes) return true;
+  if (conditions.claim_space) conditions.claim_space(step_bytes + sum_step_bytes());
+  job.step_bytes = step_bytes;
   job.step_status = std::async(std::launch::async, run_compaction_step, std::ref(database_), std::move(*step), levels,
                                limits.file_bytes);
   return true;

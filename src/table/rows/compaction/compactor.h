@@ -18,13 +18,8 @@ class Compactor {
     std::uint64_t replaced_bytes = 0;
     // Waits briefly for the reads that began before the last ingestion. Returns whether they have ended.
     std::function<bool()> wait_for_old_reads;
-    // Further space for a compaction that discards deleted rows, if no step fits in free_bytes.
-    std::uint64_t reserve_bytes = 0;
-    // Frees as much of the reserve as the given number of bytes.
-    std::function<void(std::uint64_t)> borrow_reserve;
-    // If false, any compaction may borrow from the reserve: the store is idle, and no history keeps the inputs of a
-    // step.
-    bool protects_reserve = true;
+    // Optional. Called before a step starts, with the part of free_bytes that all running steps then need.
+    std::function<void(std::uint64_t)> claim_space;
   };
 
   // Sets the options that a database needs for a Compactor.
@@ -43,12 +38,11 @@ class Compactor {
   Result<void> advance_compactions(const Conditions& conditions);
 
   std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
+  std::uint64_t sum_table_bytes() const { return sum_level_bytes(list_levels()); }
   bool has_running_step() const;
   bool has_finished_step() const;
   // The disk space that the running steps may take.
   std::uint64_t sum_step_bytes() const;
-  // True while a running step needs the free space, so that nothing else should take it.
-  bool needs_free_space() const { return is_space_exclusive_ && has_running_step(); }
   // Whether the deleted rows justify a full compaction on a nearly full disk.
   bool has_reclaimable_rows() const;
   // True while an ingestion should wait for a running step: there are too many sorted runs, or too little free space.
@@ -75,13 +69,13 @@ class Compactor {
   Result<void> collect_steps();
   bool is_full_compaction_due(const Levels& levels, const CompactionLimits& limits) const;
   bool has_snapshot_below(rocksdb::SequenceNumber sequence) const;
-  // Replaces all jobs with the compaction of two adjacent levels, if a step of one fits in available_bytes_.
+  // Replaces all jobs with the compaction of two adjacent levels, if a step of one fits in conditions.free_bytes.
   void schedule_two_level_compaction(const Levels& levels, const CompactionLimits& limits,
                                      const Conditions& conditions);
-  // Continues the jobs and adds those that are due, within available_bytes_.
+  // Continues the jobs and adds those that are due, within conditions.free_bytes.
   void start_steps(const Levels& levels, const CompactionLimits& limits, const Conditions& conditions);
-  // Replaces all jobs with one step over all files, if only the remaining rows fit in available_bytes_. Returns true
-  // if that step has started or waits for running steps.
+  // Replaces all jobs with one step over all files, if only the remaining rows fit in conditions.free_bytes. Returns
+  // true if that step has started or waits for running steps.
   bool schedule_single_step_compaction(const Levels& levels, CompactionLimits limits, const Conditions& conditions);
   // Returns false if the compaction of `job` is complete.
   bool start_step(Job& job, const Levels& levels, const CompactionLimits& limits, const Conditions& conditions);
@@ -90,9 +84,6 @@ class Compactor {
   const std::uint64_t write_buffer_bytes_;
   std::uint64_t deleted_bytes_;
   std::vector<KeyRange> cleared_ranges_;
-  // The disk space that steps may take during the current call of advance_compactions.
-  std::uint64_t available_bytes_ = 0;
-  bool is_space_exclusive_ = false;
   bool is_backlog_large_ = false;
   bool needs_full_speed_ = false;
   std::vector<Job> jobs_;

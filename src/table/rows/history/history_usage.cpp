@@ -37,7 +37,7 @@ HistoryUsage measure_history(const RowHistory& history, Version flushed_version,
   FileCounter counter;
   const std::uint64_t database_bytes = counter.add_files(list_file_sizes(database_directory));
 
-  HistoryUsage usage{.total_bytes = database_bytes};
+  HistoryUsage usage{.database_bytes = database_bytes, .total_bytes = database_bytes};
   FileCounter lasting_counter = counter;
   for (std::size_t index = 0; index < files.size(); ++index) {
     if (index < retained_index || !files[index]->is_checkpoint()) lasting_counter.add_files(files[index]->get_sizes());

@@ -9,6 +9,7 @@ struct HistoryUsage {
   // Files that compactions have replaced, and that will be deleted within about two retention periods.
   std::uint64_t expiring_bytes = 0;
   PinUsage pins;
+  std::uint64_t database_bytes = 0;
   // The database and the whole history together.
   std::uint64_t total_bytes = 0;
 };

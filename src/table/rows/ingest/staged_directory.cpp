@@ -51,6 +51,12 @@ Result<StagedFile> read_description(const rocksdb::Options& rows_options, const 
 Result<void> StagedDirectory::write_file(std::string_view name, std::string_view rows) {
   const Result<StagedFile> file = describe_staged_rows(name, rows);
   RETURN_IF_ERROR(file);
+  budget_.measure_space();
+  if (const std::uint64_t credit = budget_.get_credit(); credit < 2 * rows.size()) {
+    return make_error(ErrorCode::out_of_space,
+                      "staged file {} of {} bytes would take over half of the {} bytes that remain for rows", name,
+                      rows.size(), credit);
+  }
   std::error_code error;
   fs::create_directory(directory_, error);
   RETURN_IF_ERROR(convert_file_error(error, directory_));

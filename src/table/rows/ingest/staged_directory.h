@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "table/rows/disk_budget.h"
 #include "table/rows/ingest/ingested_rows.h"
 
 namespace tillerkv {
@@ -10,10 +11,12 @@ namespace tillerkv {
 // The staged files as RocksDB tables in one directory; see docs/row-format.md.
 class StagedDirectory final : public StagedFiles {
  public:
-  // `rows_options` must outlive it. Each open of the store must delete the unknown content of `temporary_directory`.
-  StagedDirectory(const rocksdb::Options& rows_options, std::filesystem::path directory,
+  // `rows_options` and `budget` must outlive it. Each open of the store must delete the unknown content of
+  // `temporary_directory`.
+  StagedDirectory(const rocksdb::Options& rows_options, DiskBudget& budget, std::filesystem::path directory,
                   std::filesystem::path temporary_directory)
       : rows_options_(rows_options),
+        budget_(budget),
         directory_(std::move(directory)),
         temporary_directory_(std::move(temporary_directory)) {}
 
@@ -33,6 +36,7 @@ class StagedDirectory final : public StagedFiles {
   Result<StagedFile> describe_file(std::string_view name);
 
   const rocksdb::Options& rows_options_;
+  DiskBudget& budget_;
   const std::filesystem::path directory_;
   const std::filesystem::path temporary_directory_;
   std::atomic<std::uint64_t> temporary_path_count_ = 0;

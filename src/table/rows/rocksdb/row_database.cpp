@@ -309,18 +309,16 @@ HistoryUsage RowDatabase::measure_history(const FlushedState& state, Version ret
 }
 
 Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states,
-                                             bool can_start_steps, bool protects_reserve) {
+                                             std::uint64_t free_bytes) {
   damage_detector_.recheck_table_damage([&] { return verify_restored_tables(*database_); });
   while (true) {
-    const bool is_paused = !can_start_steps || damage_detector_.are_compactions_paused();
+    const bool is_paused = free_bytes == 0 || damage_detector_.are_compactions_paused();
     // No step starts without free space.
     const Result<void> result = compactor_->advance_compactions(
-        {.free_bytes = is_paused ? 0 : directory_.measure_free_bytes(),
+        {.free_bytes = is_paused ? 0 : free_bytes,
          .replaced_bytes = usage.expiring_bytes,
          .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); },
-         .reserve_bytes = is_paused ? 0 : directory_.get_reserve_bytes(),
-         .borrow_reserve = [&](std::uint64_t bytes) { directory_.lend_reserve(bytes); },
-         .protects_reserve = protects_reserve});
+         .claim_space = [&](std::uint64_t bytes) { budget_.claim_space(bytes, /*is_loan=*/true); }});
     if (is_writable()) tail_writer_.update_copies(*database_);
     write_pacer_.set_compactions_behind(compactor_->needs_full_speed());
     if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_compactions_finished();
@@ -474,8 +472,23 @@ std::string RowDatabase::find_split_key(const KeyRange& range) const {
 
 std::uint64_t RowDatabase::get_written_bytes() const { return listener_->written_bytes; }
 
-std::uint64_t RowDatabase::estimate_deleted_bytes(const FlushedState& state, const WriteBuffer& buffer) const {
-  return plan_deletions(state, buffer).deleted_bytes + estimate_tombstone_bytes(buffer.list_keys());
+bool RowDatabase::do_buffers_shrink_rows(const ReadView& view) const {
+  std::uint64_t deleted_bytes = 0;
+  for (const auto& buffer : view.buffers) {
+    deleted_bytes +=
+        plan_deletions(*view.flushed, *buffer).deleted_bytes + estimate_tombstone_bytes(buffer->list_keys());
+  }
+  std::uint64_t added_bytes = 0;
+  for (auto buffer = view.buffers.begin(); buffer != view.buffers.end() && added_bytes < deleted_bytes; ++buffer) {
+    for (const WriteBuffer::KeyNode* node : (*buffer)->list_keys()) {
+      const auto has_key = [&](const auto& newer) {
+        return newer->find_row(HashedKey(node->get_key()), kNewestVersion).has_value();
+      };
+      if (node->get_newest()->is_tombstone || std::any_of(view.buffers.begin(), buffer, has_key)) continue;
+      added_bytes += node->key_size + node->get_newest()->value_size;
+    }
+  }
+  return added_bytes < deleted_bytes;
 }
 
 void RowDatabase::take_snapshot(FlushedState& state) const {

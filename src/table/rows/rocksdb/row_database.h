@@ -21,6 +21,7 @@ class RowDatabase {
   explicit RowDatabase(const RocksRowStoreOptions& options);
 
   RowsDirectory& get_directory() { return directory_; }
+  DiskBudget& get_budget() { return budget_; }
   DamageDetector& get_damage_detector() { return damage_detector_; }
   StagedDirectory& get_staged_directory() { return staged_directory_; }
   WritePacer& get_write_pacer() { return write_pacer_; }
@@ -42,9 +43,9 @@ class RowDatabase {
                                     const Ingestions& ingestions = {});
   // Must be called between any two flushes, and after a compaction step ends. Returns the error of a
   // compaction, unless the database can continue without it.
-  // `retired_states` holds all states but the newest.
+  // `retired_states` holds all states but the newest. New steps fit in `free_bytes`.
   Result<void> advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states,
-                                  bool can_start_steps = true, bool protects_reserve = true);
+                                  std::uint64_t free_bytes = std::numeric_limits<std::int64_t>::max());
   HistoryUsage measure_history(const FlushedState& state, Version retention_version) const;
   // False if only a new RowDatabase can flush.
   bool is_writable() const;
@@ -65,8 +66,8 @@ class RowDatabase {
   std::uint64_t estimate_size(std::string_view begin, std::string_view end) const;
   std::string find_split_key(const KeyRange& range) const;
   std::uint64_t get_written_bytes() const;
-  // Estimates the size of the flushed rows in `state` that `buffer` deletes. Requires: no thread writes to `buffer`.
-  std::uint64_t estimate_deleted_bytes(const FlushedState& state, const WriteBuffer& buffer) const;
+  // Estimates whether the buffers delete more bytes of flushed rows than they add. Requires: no thread writes to them.
+  bool do_buffers_shrink_rows(const ReadView& view) const;
 
  private:
   class Listener;
@@ -92,10 +93,11 @@ class RowDatabase {
   DamageDetector damage_detector_{directory_};
   const std::filesystem::path history_directory_;
   const std::uint64_t write_buffer_bytes_;
+  DiskBudget budget_{directory_, write_buffer_bytes_};
   const std::shared_ptr<Listener> listener_;
   WritePacer write_pacer_{WritePacer::Clock::now()};
   rocksdb::Options rows_options_;
-  StagedDirectory staged_directory_{rows_options_, directory_.get_staged_path(), history_directory_};
+  StagedDirectory staged_directory_{rows_options_, budget_, directory_.get_staged_path(), history_directory_};
   std::unique_ptr<rocksdb::DB> database_;
   bool is_read_only_ = false;
   // The result of list_split_keys when the database was opened. No compaction adds to it.

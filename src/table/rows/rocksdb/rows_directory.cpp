@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kReserveFileBytes = std::uint64_t{1} << 20;
 // Together about what opening the database needs.
 constexpr int kProbeFileCount = 8;
-constexpr std::size_t kProbeFileBytes = RowsDirectory::kProbeBytes / kProbeFileCount;
+constexpr std::size_t kProbeFileBytes = std::size_t{512} << 10;
 
 Result<void> probe_files(const fs::path& directory) {
   rocksdb::Env* const environment = rocksdb::Env::Default();
@@ -136,6 +136,15 @@ std::uint64_t RowsDirectory::measure_free_bytes() const {
   return error ? 0 : space.available;
 }
 
+std::optional<std::uint64_t> RowsDirectory::measure_available_bytes() const {
+  const std::uint64_t old_file_count = reserve_file_count_;
+  std::error_code error;
+  const fs::space_info space = fs::space(path_, error);
+  if (error) return std::nullopt;
+  // Another thread may resize the reserve meanwhile.
+  return space.available + std::max(old_file_count, reserve_file_count_.load()) * kReserveFileBytes;
+}
+
 Result<void> RowsDirectory::probe_disk() const {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
@@ -151,21 +160,18 @@ fs::path RowsDirectory::get_reserve_file_path(std::uint64_t index) const {
   return get_reserve_path() / std::to_string(index);
 }
 
-std::uint64_t& RowsDirectory::get_reserve_file_count() {
-  if (!reserve_file_count_) {
-    std::error_code error;
-    for (reserve_file_count_ = 0; fs::exists(get_reserve_file_path(*reserve_file_count_), error);) {
-      ++*reserve_file_count_;
-    }
+std::atomic<std::uint64_t>& RowsDirectory::get_reserve_file_count() {
+  if (!std::exchange(is_reserve_counted_, true)) {
+    for (std::error_code error; fs::exists(get_reserve_file_path(reserve_file_count_), error);) ++reserve_file_count_;
   }
-  return *reserve_file_count_;
+  return reserve_file_count_;
 }
 
 std::uint64_t RowsDirectory::get_reserve_bytes() { return get_reserve_file_count() * kReserveFileBytes; }
 
 void RowsDirectory::resize_reserve(std::uint64_t bytes) {
   std::uint64_t target_count = bytes / kReserveFileBytes;
-  std::uint64_t& file_count = get_reserve_file_count();
+  std::atomic<std::uint64_t>& file_count = get_reserve_file_count();
   std::error_code error;
   for (; file_count > target_count; --file_count) {
     if (fs::remove(get_reserve_file_path(file_count - 1), error); error) return;
@@ -181,7 +187,7 @@ void RowsDirectory::resize_reserve(std::uint64_t bytes) {
 }
 
 void RowsDirectory::lend_reserve(std::uint64_t bytes) {
-  const std::uint64_t file_count = std::max(owed_file_count_, get_reserve_file_count());
+  const std::uint64_t file_count = std::max(owed_file_count_, get_reserve_file_count().load());
   resize_reserve(get_reserve_bytes() - std::min(get_reserve_bytes(), bytes));
   owed_file_count_ = file_count;
 }

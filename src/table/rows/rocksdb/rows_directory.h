@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <filesystem>
 #include <optional>
 
@@ -12,9 +13,6 @@ namespace tillerkv {
 // The layout and the disk space of a row store's directory; see docs/row-format.md. Const methods are thread-safe.
 class RowsDirectory {
  public:
-  // The size of the files of probe_disk.
-  static constexpr std::size_t kProbeBytes = std::size_t{4} << 20;
-
   explicit RowsDirectory(std::filesystem::path path) : path_(std::move(path)) {}
 
   std::filesystem::path get_database_path() const { return path_ / "newest"; }
@@ -42,11 +40,13 @@ class RowsDirectory {
 
   // Returns 0 after an error.
   std::uint64_t measure_free_bytes() const;
+  // The free bytes plus the reserve, once get_reserve_bytes has been called; nullopt after an error.
+  std::optional<std::uint64_t> measure_available_bytes() const;
   // Creates, syncs, reads and deletes a few files. Unlike the free bytes, this shows quotas and exhausted inodes.
   Result<void> probe_disk() const;
 
-  // The reserve is disk space that only repairs, and flushes and compactions of deletions, may use. It grows only into
-  // half of the free space. Errors are ignored, and the next call continues.
+  // The reserve is disk space that is allocated for the store. It grows only into half of the free space. Errors are
+  // ignored, and the next call continues.
   void resize_reserve(std::uint64_t bytes);
   // Frees at least `bytes` of the reserve. resize_reserve takes them back from any free space.
   void lend_reserve(std::uint64_t bytes);
@@ -61,10 +61,11 @@ class RowsDirectory {
   std::filesystem::path get_reserve_file_path(std::uint64_t index) const;
   Result<void> move_database(const std::filesystem::path& source_path, const std::filesystem::path& target_path) const;
   Result<void> delete_database(const std::filesystem::path& path) const;
-  std::uint64_t& get_reserve_file_count();
+  std::atomic<std::uint64_t>& get_reserve_file_count();
 
   const std::filesystem::path path_;
-  std::optional<std::uint64_t> reserve_file_count_;
+  bool is_reserve_counted_ = false;
+  std::atomic<std::uint64_t> reserve_file_count_ = 0;
   // The reserve's file count before lend_reserve; 0 once it is restored.
   std::uint64_t owed_file_count_ = 0;
 };
