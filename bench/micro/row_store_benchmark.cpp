@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "bench/arcade/actor_distribution.h"
@@ -70,6 +71,11 @@ class MeasuredStore {
 
   void read_rows(const proto::ReadRequest& request, proto::ReadReply& reply, Version lag = 0) {
     CHECK(store_->read_rows(request, version_ - lag, reply));
+  }
+
+  void ingest_rows(const KeyRange& range, std::string_view rows) {
+    CHECK(store_->get_staged_files().write_file("rows", rows));
+    CHECK(store_->ingest_files({++version_, {range}, {"rows"}}, {}, "metadata"));
   }
 
   void set_retained_versions(Version count) { retained_versions_ = count; }
@@ -415,6 +421,62 @@ void run_large_store(benchmark::State& state) {
   }
 }
 
+double count_file_reads() {
+  std::ifstream stream("/proc/self/io");
+  double count = 0;
+  for (std::string name; name != "syscr:" && stream >> name >> count;) {
+  }
+  return count;
+}
+
+// A server with 750 GB and a cache of 8 GiB, at 1/400 of both. Each actor has 4 hot rows and 25 cold ones. Counts the
+// file reads for a cold row, and for the rows of a hot actor after a restart.
+void read_dense_store(benchmark::State& state) {
+  constexpr std::uint32_t kActorsPerFile = 600;
+  constexpr std::uint32_t kActorCount = 30 * kActorsPerFile;
+  MeasuredStore store({.cache_bytes = (std::size_t{8} << 30) / 400});
+  store.set_retained_versions(0);
+  const auto make_row_key = [](ActorId actor, std::uint32_t index) {
+    return make_key(make_key("actor/", actor) + (index < 25 ? "/archive/" : "/state/"), index);
+  };
+  const auto get_value_size = [](std::uint32_t index) -> std::size_t { return index < 25 ? 4096 : 64; };
+  for (ActorId actor = 0; actor < kActorCount;) {
+    KeyRange range{make_key("actor/", actor), make_key("actor/", actor + kActorsPerFile)};
+    std::string rows;
+    for (const ActorId end = actor + kActorsPerFile; actor < end; ++actor) {
+      for (std::uint32_t index = 0; index < 29; ++index)
+        append_row(rows, make_row_key(actor, index), std::string(get_value_size(index), 'v'));
+    }
+    store.ingest_rows(range, rows);
+  }
+  store.flush_store();
+  const auto measure_reads = [&](std::uint32_t first_index, std::uint32_t last_index, int count) {
+    Random random(count);
+    const double start_count = count_file_reads();
+    for (int read_count = 0; read_count < count; ++read_count) {
+      proto::ReadRequest request;
+      proto::ReadReply reply;
+      const ActorId actor = random.draw_integer(0, kActorCount - 1);
+      append_string(*request.mutable_keys(), make_row_key(actor, random.draw_integer(first_index, last_index)));
+      store.read_rows(request, reply);
+      CHECK_LT(get_value_size(first_index), reply.values().size());
+    }
+    return (count_file_reads() - start_count) / count;
+  };
+  while (state.KeepRunning()) {
+    measure_reads(25, 28, 500'000);
+    state.counters["cold_row_reads"] = measure_reads(0, 24, 50'000);
+    // The store saves its cached ranges after 30 s.
+    std::this_thread::sleep_for(std::chrono::seconds(32));
+    const double start_us = read_clock_us(CLOCK_MONOTONIC);
+    store.reopen_store_ms();
+    while (store.get_statistics().is_preloading_cache) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    state.counters["restart_ms"] = (read_clock_us(CLOCK_MONOTONIC) - start_us) / 1000;
+    state.counters["hot_row_reads"] = measure_reads(25, 28, 10'000);
+  }
+}
+
+BENCHMARK(read_dense_store)->Iterations(1);
 BENCHMARK(run_large_store)->Iterations(1);
 BENCHMARK(run_arcade)->Arg(200'000)->Arg(2'000'000)->Iterations(5'000'000);
 BENCHMARK_CAPTURE(write_hot_key, set, MutationType::set)->Iterations(5'000'000);

@@ -32,6 +32,9 @@ constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kCacheSaveInterval = 30s;
+// The interval is at least this many times as long as the previous save.
+constexpr int kCacheSaveFactor = 300;
 constexpr Duration kErasedLoadInterval = 5s;
 constexpr Duration kMinFullDiskPollInterval = 10ms;
 constexpr Duration kCompactionPollInterval = 10ms;
@@ -757,12 +760,21 @@ class RocksRowStore final : public RowStore {
 
   // Returns when a buffer needs a flush.
   void preload_cache() {
-    if (!is_preloading_cache_) return;
+    if (!is_preloading_cache_) return save_cache_if_due();
     if (!preloader_) preloader_.emplace(database_);
     while (!is_closing_ && !preloader_->is_finished() && get_view()->buffers.size() == 1) {
       preloader_->load_rows(*get_view()->flushed);
     }
     is_preloading_cache_ = !preloader_->is_finished();
+    if (!is_preloading_cache_) preloader_.reset();
+  }
+
+  void save_cache_if_due() {
+    const Instant start_time = std::chrono::steady_clock::now();
+    if (start_time < cache_save_time_) return;
+    save_cached_ranges(database_);
+    const Duration duration = std::chrono::steady_clock::now() - start_time;
+    cache_save_time_ = start_time + std::max(kCacheSaveInterval, kCacheSaveFactor * duration);
   }
 
   void publish_state(FlushedState state, bool has_flushed_buffer, RowHistory::Files obsolete_files) {
@@ -788,9 +800,10 @@ class RocksRowStore final : public RowStore {
   std::optional<CachePreloader> preloader_;
   std::optional<Instant> flush_retry_time_;
   Duration full_disk_poll_interval_ = kMinFullDiskPollInterval;
-  RetiredStates retired_states_;            // Likewise.
-  Version measured_min_version_ = 0;        // Likewise.
-  Instant erased_load_time_;                // Likewise.
+  RetiredStates retired_states_;                                                     // Likewise.
+  Version measured_min_version_ = 0;                                                 // Likewise.
+  Instant cache_save_time_ = std::chrono::steady_clock::now() + kCacheSaveInterval;  // Likewise.
+  Instant erased_load_time_;                                                         // Likewise.
   std::uint64_t deletion_flush_count_ = 0;  // Likewise. The durable_count_ for which the reserve was released.
   bool is_rebuild_suspended_ = false;       // Constant once the store is open.
   EmptyRanges empty_ranges_;

@@ -320,6 +320,45 @@ TEST_F(RowStoreTest, PreloadsRowsThatFitInCache) {
   }
 }
 
+TEST_F(RowStoreTest, PreloadsCurrentRowsOfSavedRangesInLargeStore) {
+  options_.cache_bytes = 400'000;
+  const auto make_key = [](int index) { return fmt::format("key/{:05}", index); };
+  const auto write_rows = [&](Version version) {
+    reopen_store();
+    std::string mutations;
+    for (int index = 0; index < 20'000; ++index) {
+      append_mutation(mutations, {MutationType::set, make_key(index), fmt::format("{:100}", version)});
+    }
+    write_version(version, mutations);
+    require_success(store_->flush_writes());
+    store_.reset();
+  };
+  write_rows(1);
+  {
+    RowDatabase database(options_);
+    const ReadView view{.flushed =
+                            std::make_shared<FlushedState>(database.recover_state(/*is_read_only=*/false).value())};
+    for (int index = 0; index < 20'000; index += 40) {
+      RowSegment segment;
+      std::string values;
+      require_success(database.append_value(view, HashedKey(make_key(index)), 1, segment, values));
+    }
+    save_cached_ranges(database);
+  }
+  write_rows(2);
+  for (const bool is_list_damaged : {false, true}) {
+    if (is_list_damaged) std::filesystem::resize_file(options_.directory + "/cached-ranges", 1000);
+    RowDatabase database(options_);
+    const FlushedState state = database.recover_state(/*is_read_only=*/false).value();
+    for (CachePreloader preloader(database); !preloader.is_finished();) preloader.load_rows(state);
+    for (int index = 0; index < 20'000; ++index) {
+      const RowSegment segment = database.get_cache().find_segment({make_key(index)});
+      ASSERT_EQ(static_cast<bool>(segment), index % 40 == 0 && !is_list_damaged) << index;
+      if (segment) ASSERT_EQ(segment.find_row(make_key(index)).value, fmt::format("{:100}", 2));
+    }
+  }
+}
+
 TEST_F(RowStoreTest, PreloadsEveryRangeInSeveralSteps) {
   constexpr int kRowCount = 100'000;
   options_.cache_bytes = std::size_t{1} << 30;

@@ -41,6 +41,10 @@ class CacheLeaf {
   void replace_range(const SegmentContent& content, int use_count);
   // Removes each segment that overlaps [begin, end). Requires: `begin` is in the leaf.
   void remove_range(std::string_view begin, std::string_view end);
+  void visit_segments(const auto& visit) const {
+    for (const Slot& slot : slots_) __builtin_prefetch(slot.segment.get_address());
+    for (const Slot& slot : slots_) visit(slot.segment);
+  }
   // One step of CLOCK: decrements each use count, and removes the segments whose count was 0.
   void evict_unused_segments();
 

@@ -99,6 +99,14 @@ void RowCache::apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer
   apply_batch();
 }
 
+void RowCache::visit_segments(absl::FunctionRef<void(const RowSegment&)> visit) {
+  for (std::string key; key < kRowKeyLimit;) {
+    const auto [leaf, lock] = lock_leaf(key);
+    leaf.visit_segments(visit);
+    key = leaf.get_end();
+  }
+}
+
 CacheLeaf& RowCache::find_leaf(std::string_view key, bool is_below_key) const {
   CacheLeaf* leaf = leaves_.find_last_node(PrefixedKey(key), /*is_inclusive=*/!is_below_key);
   prefetch_bytes(leaf, sizeof(CacheLeaf));

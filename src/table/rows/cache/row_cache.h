@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <mutex>
 #include <string>
@@ -36,6 +38,8 @@ class RowCache {
   // Evicts `ingested_ranges`. Then applies the cleared ranges of `buffer`, and `nodes`, which are its keys.
   void apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes,
                    std::span<const KeyRange> ingested_ranges = {});
+  // Visits them in key order. A concurrent eviction may repeat some.
+  void visit_segments(absl::FunctionRef<void(const RowSegment&)> visit);
   std::size_t get_capacity_bytes() const { return capacity_bytes_; }
   std::size_t get_used_bytes() const { return used_bytes_; }
 

@@ -149,8 +149,11 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  // Indexes and filters are partitioned and cached, so that memory does not grow with the data.
-  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes);
+  // Indexes and filters are partitioned and cached, so that their memory is bounded. Data blocks do not evict them.
+  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/-1, /*strict_capacity_limit=*/false,
+                                           /*high_pri_pool_ratio=*/0.875);
+  // Index entries between restart points omit their common prefix and their offset.
+  table.index_block_restart_interval = 16;
   table.cache_index_and_filter_blocks = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
@@ -173,7 +176,7 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   // Otherwise the last read of a compaction's inputs deletes them, which takes seconds for gigabytes.
   options.avoid_unnecessary_blocking_io = true;
   // Opening reads few files, whatever the size of the database.
-  options.max_open_files = 4096;
+  options.max_open_files = 32'768;
   // It reads at most 16. Several threads would also share a static of RocksDB's, whose guard ThreadSanitizer cannot
   // see.
   options.max_file_opening_threads = 1;

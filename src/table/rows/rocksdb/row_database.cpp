@@ -1,6 +1,8 @@
 #include "table/rows/rocksdb/row_database.h"
 
+#include <rocksdb/cache.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/table.h>
 
 #include <atomic>
 #include <future>
@@ -22,6 +24,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
+// For indexes and filters it grows by this fraction of the tables, up to half of cache_bytes and this limit.
+constexpr std::uint64_t kIndexCacheDivisor = 256;
+constexpr std::uint64_t kMaxIndexCacheBytes = std::uint64_t{3} << 30;
 constexpr std::size_t kMetadataCacheBytes = std::size_t{1} << 20;
 constexpr Duration kOldReadTimeout = 100ms;
 // The search for a split key takes at most this many steps, and reads a row in each one after the first few.
@@ -76,6 +81,7 @@ class RowDatabase::Listener final : public rocksdb::EventListener {
 RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
     : directory_(options.directory),
       history_directory_(directory_.get_history_path()),
+      cache_bytes_(options.cache_bytes),
       write_buffer_bytes_(options.write_buffer_bytes),
       listener_(std::make_shared<Listener>()),
       rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)),
@@ -200,6 +206,7 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   if (state.generation == 0) get_cache().fill_segment({"", kRowKeyLimit}, state.flush_count);
   if (!is_read_only) tail_writer_.update_copies(*database_);
   compactor_.emplace(*database_, write_buffer_bytes_, record->deleted_bytes);
+  resize_block_cache();
   return state;
 }
 
@@ -285,6 +292,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
     return make_error(ErrorCode::io_error, "{}", result.error().message);
   }
   compactor_->record_deletions(new_deleted_bytes, std::move(deletions.ranges));
+  resize_block_cache();
   take_snapshot(state);
   tail_writer_.update_copies(*database_);
   return {};
@@ -489,6 +497,13 @@ bool RowDatabase::do_buffers_shrink_rows(const ReadView& view) const {
     }
   }
   return added_bytes < deleted_bytes;
+}
+
+void RowDatabase::resize_block_cache() const {
+  const std::uint64_t index_bytes =
+      std::min({compactor_->sum_table_bytes() / kIndexCacheDivisor, cache_bytes_ / 2, kMaxIndexCacheBytes});
+  const auto& table = *rows_options_.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.block_cache->SetCapacity(cache_bytes_ / kBlockCacheDivisor + index_bytes);
 }
 
 void RowDatabase::take_snapshot(FlushedState& state) const {

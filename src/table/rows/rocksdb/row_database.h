@@ -78,6 +78,7 @@ class RowDatabase {
   bool extend_split_key(const KeyRange& range, std::uint64_t half_size, std::string& key) const;
   Result<void> append_flushed_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                                     ValueBuilder& value);
+  void resize_block_cache() const;
   void take_snapshot(FlushedState& state) const;
   Result<void> add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const;
   // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
@@ -92,6 +93,7 @@ class RowDatabase {
   RowsDirectory directory_;
   DamageDetector damage_detector_{directory_};
   const std::filesystem::path history_directory_;
+  const std::uint64_t cache_bytes_;
   const std::uint64_t write_buffer_bytes_;
   DiskBudget budget_{directory_, write_buffer_bytes_};
   const std::shared_ptr<Listener> listener_;

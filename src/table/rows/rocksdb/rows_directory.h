@@ -18,6 +18,7 @@ class RowsDirectory {
   std::filesystem::path get_database_path() const { return path_ / "newest"; }
   std::filesystem::path get_history_path() const { return path_ / "history"; }
   std::filesystem::path get_staged_path() const { return path_ / "staged"; }
+  std::filesystem::path get_cached_ranges_path() const { return path_ / "cached-ranges"; }
   std::filesystem::path get_erased_path() const { return path_ / "damaged"; }
   // For the repair of the database. The recovery of the history deletes it after a crash or an error.
   std::filesystem::path get_trial_path() const { return get_history_path() / "trial"; }
