@@ -100,8 +100,12 @@ class RocksRowStore final : public RowStore {
 
   Result<void> ingest_files(const Ingestion& ingestion, std::span<const VersionedMutations> entries,
                             std::string_view metadata) override {
-    const auto rows = database_.get_staged_directory().link_ingestion(ingestion);
-    RETURN_IF_ERROR(rows);
+    Result<std::shared_ptr<const IngestedRows>> rows;
+    RETURN_IF_ERROR(damage_detector_.repeat_read([&]() -> Result<void> {
+      rows = database_.get_staged_directory().link_ingestion(ingestion);
+      RETURN_IF_ERROR(rows);
+      return {};
+    }));
     const std::lock_guard write_lock(write_mutex_);
     const auto has_unsealed_overlap = [&] {
       return std::ranges::any_of(ingestion.ranges, [&](const KeyRange& range) { return has_unsealed_write(range); });
@@ -119,8 +123,10 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> check_ingestion(const Ingestion& ingestion) override {
-    RETURN_IF_ERROR(database_.get_staged_directory().describe_ingestion(ingestion));
-    return {};
+    return damage_detector_.repeat_read([&]() -> Result<void> {
+      RETURN_IF_ERROR(database_.get_staged_directory().describe_ingestion(ingestion));
+      return {};
+    });
   }
 
   StagedFiles& get_staged_files() override { return database_.get_staged_directory(); }

@@ -11,6 +11,7 @@ struct Fault {
   const char* function;
   int error_number;
   const char* error_name;
+  bool has_ingestion = false;
 };
 
 void PrintTo(const Fault& fault, std::ostream* stream) { *stream << fault.function << "_" << fault.error_name; }
@@ -40,9 +41,24 @@ class SingleFaultTest : public ModelledStoreTest, public testing::WithParamInter
     return {};
   }
 
+  // Replaces all rows with one staged file for each.
+  Result<void> ingest_model() {
+    Ingestion ingestion{kIngestedVersion, {{"", "z"}}};
+    for (const auto& [key, value] : compute_model(kIngestedVersion)) {
+      std::string rows;
+      append_row(rows, key, value);
+      ingestion.file_names.push_back(std::to_string(ingestion.file_names.size()));
+      RETURN_IF_ERROR(store_->get_staged_files().write_file(ingestion.file_names.back(), rows));
+    }
+    return store_->ingest_files(ingestion, {}, std::to_string(kIngestedVersion));
+  }
+
   void flush_through(Version version) {
     run_operation([&]() -> Result<void> {
-      for (; applied_version_ < version; ++applied_version_) RETURN_IF_ERROR(apply_version(applied_version_ + 1));
+      for (; applied_version_ < version; ++applied_version_) {
+        const bool is_ingested = GetParam().has_ingestion && applied_version_ + 1 == kIngestedVersion;
+        RETURN_IF_ERROR(is_ingested ? ingest_model() : apply_version(applied_version_ + 1));
+      }
       return store_->flush_writes();
     });
     flushed_version_ = version;
@@ -61,6 +77,7 @@ class SingleFaultTest : public ModelledStoreTest, public testing::WithParamInter
     store_.reset();
   }
 
+  static constexpr Version kIngestedVersion = 7;
   Version applied_version_ = 0;
   Version flushed_version_ = 0;
 };
@@ -103,6 +120,11 @@ INSTANTIATE_TEST_SUITE_P(FileFunctions, SingleFaultTest,
                                          FAULT(link, EIO), FAULT(link, ENOSPC), FAULT(rename, EIO),
                                          FAULT(rename, ENOSPC), FAULT(unlink, EIO), FAULT(remove, EIO),
                                          FAULT(unlinkat, EIO), FAULT(opendir, EMFILE), FAULT(readdir, EIO)),
+                         testing::PrintToStringParamName());
+
+INSTANTIATE_TEST_SUITE_P(Ingestion, SingleFaultTest,
+                         testing::Values(Fault{"pread", EIO, "EIO", true}, Fault{"link", EIO, "EIO", true},
+                                         Fault{"link", ENOSPC, "ENOSPC", true}, Fault{"fdatasync", EIO, "EIO", true}),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/rows/row_store_fixture.h"
 
@@ -90,6 +91,19 @@ TEST_F(IngestionTest, FilesOfEmptyRangeAreNotRewritten) {
   EXPECT_EQ(scan_range(*store_, get_prefix_range("m/"), 1).rows.size(), 0);
   EXPECT_EQ(scan_range(*store_, get_prefix_range("m/"), 2).rows.size(), 50'000);
   EXPECT_EQ(scan_range(*store_, get_prefix_range("m/"), 5, /*is_reverse=*/true).rows.size(), 50'000);
+}
+
+// Known issue: files that overlap recently flushed rows go to level 0, and later flushes wait for their compaction.
+TEST_F(IngestionTest, ExpectedFailureFilesOverRecentRowsAreNotRewritten) {
+  std::string mutations;
+  for (int index = 0; index < 50'000; index += 100)
+    append_mutation(mutations, {MutationType::set, make_key(index), "old"});
+  write_version(1, mutations);
+  ingest_many_files(2, 'v');
+  for (Version version = 3; version < 6; ++version) flush_rows_around_prefix(version);
+
+  EXPECT_EQ(read_value(*store_, make_key(100), 5), std::string(100, 'v'));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(store_->get_statistics().written_bytes, 100'000), "written_bytes");
 }
 
 }  // namespace
