@@ -1,4 +1,4 @@
-# Partial deletions on full disks exhaust the reserve (open)
+# Partial deletions on full disks exhaust the reserve
 
 **Found by** a model acting as tester (model-labelled), on real processes with row disks of 96 MiB.
 
@@ -11,4 +11,6 @@ and writes fail with `out_of_space`, also after restarts.
 runs, but the reserve still shrank, and 16 rounds failed in 1 of 2. The reserve also took the free space that `DeletionFreesDiskThatAnotherFileHasFilled`
 requires, so the change was undone. Refusing all commits but deletions until the reserve is restored was not tried.
 
-**Test.** `SmallDiskTest.ExpectedFailureFlushesDeletionAfterPartialDeletionUsedReserve`.
+**Fix.** The [disk budget](../disk-budget.md) refuses them until there is space for a compaction again.
+
+**Tests.** `SmallDiskTest.FlushesDeletionAfterPartialDeletionOnFullDisk` and `test_partial_deletions_alternate_with_writes_on_full_row_disks`.

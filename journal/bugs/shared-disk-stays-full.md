@@ -1,4 +1,4 @@
-# The log kept for a dead server filled shared disks repeatedly (partly fixed)
+# The log kept for a dead server filled shared disks repeatedly
 
 Found by a model acting as tester, on real processes (model-labelled).
 
@@ -9,7 +9,9 @@ Found by a model acting as tester, on real processes (model-labelled).
 - **Test.** `UnreplacedServerTest.LogDisksFillOnlyOnce`.
 - **Cost.** None for that server, which had to copy its shards already. The log is not kept for another that dies meanwhile.
 
-**Open.** The disks still fill once for each leader. If the rows then cannot flush, no further trim is possible, and the log keeps up to 8 trimmed
+**Remainder.** The disks still filled once for each leader. If the rows then could not flush, no further trim was possible, and the log kept up to 8 trimmed
 segments as spares instead of freeing them. Keeping only one spare was tried and undone: the test's commits still did not resume.
-Deleting that last spare while the rows lack space is untried.
-`KnownIssueTrimmedLogLeavesNoSpaceForRowsOnSharedDisk` is the expected failure.
+Deleting every spare while the rows lack space failed too, because the log then had no segment for the next commit.
+
+**Second fix.** While its rows lack space, a server keeps one spare, and the leader passes dead servers as it does for a full log.
+`TrimmedLogLeavesSpaceForRowsOnSharedDisk` is the test.
