@@ -33,6 +33,9 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [The encoding of a commit request](commit-request-format.md)
 - [Compaction](compaction.md)
 - [Conflict index](conflict-index.md)
+- [Dense servers](dense-servers.md)
+- [One budget for the space of the rows](disk-budget.md)
+- [Ingesting row files](file-ingestion.md)
 - [What a read conflicts with](conflict-ranges.md)
 - [Closing a dead server's sockets first](crash-detection.md)
 - [Node cache, log relaying and io_uring](design-alternatives.md)

@@ -16,7 +16,6 @@
 namespace tillerkv::bench {
 namespace {
 
-constexpr std::size_t kCommitsPerWrite = 50;
 constexpr Version kRetainedVersions = 2'000'000;
 
 double read_clock_us(clockid_t clock) {
@@ -51,7 +50,7 @@ class MeasuredStore {
   // Returns true if the batch was written.
   bool add_commit(std::string mutations) {
     pending_.push_back(std::move(mutations));
-    if (pending_.size() < kCommitsPerWrite) return false;
+    if (pending_.size() < commits_per_write_) return false;
     write_batch();
     return true;
   }
@@ -78,13 +77,14 @@ class MeasuredStore {
     CHECK(store_->ingest_files({++version_, {range}, {"rows"}}, {}, "metadata"));
   }
 
+  void set_commits_per_write(std::size_t count) { commits_per_write_ = count; }
   void set_retained_versions(Version count) { retained_versions_ = count; }
   RowStoreStatistics get_statistics() const { return store_->get_statistics(); }
 
   void reset_counters() {
     flush_store();
     start_ = {version_, read_clock_us(CLOCK_MONOTONIC), read_background_us(), store_->get_statistics().written_bytes};
-    write_us_ = 0;
+    write_us_ = write_wall_us_ = 0;
   }
 
   void report_writes(benchmark::State& state) {
@@ -92,6 +92,7 @@ class MeasuredStore {
     const auto commit_count = static_cast<double>(version_ - start_.version);
     state.counters["commits_per_second"] = commit_count * 1e6 / (read_clock_us(CLOCK_MONOTONIC) - start_.time_us);
     state.counters["write_us"] = write_us_ / commit_count;
+    state.counters["write_wall_us"] = write_wall_us_ / commit_count;
     state.counters["background_us"] = (read_background_us() - start_.background_us) / commit_count;
     state.counters["written_bytes"] =
         static_cast<double>(store_->get_statistics().written_bytes - start_.written_bytes) / commit_count;
@@ -109,7 +110,9 @@ class MeasuredStore {
     std::vector<VersionedMutations> entries;
     entries.reserve(pending_.size());
     for (const std::string& mutations : pending_) entries.push_back({++version_, mutations});
+    const double start_us = read_clock_us(CLOCK_MONOTONIC);
     write_us_ += measure_thread_us([&] { CHECK(store_->write_mutations(entries, "metadata")); });
+    write_wall_us_ += read_clock_us(CLOCK_MONOTONIC) - start_us;
     if (version_ > retained_versions_) CHECK(store_->raise_gc_watermark(version_ - retained_versions_));
     pending_.clear();
   }
@@ -121,7 +124,9 @@ class MeasuredStore {
   Version version_ = 0;
   Version retained_versions_ = kRetainedVersions;
   Counters start_;
+  std::size_t commits_per_write_ = 50;
   double write_us_ = 0;
+  double write_wall_us_ = 0;
 };
 
 std::string pack_mutation(const Mutation& mutation) {
@@ -271,6 +276,7 @@ void run_arcade(benchmark::State& state) {
   MeasuredStore store;
   ArcadeModel model(store, state.range(0));
   store.reset_counters();
+  store.set_commits_per_write(state.range(1));
   while (state.KeepRunning()) model.run_action();
   store.report_writes(state);
   model.report_reads(state);
@@ -478,7 +484,8 @@ void read_dense_store(benchmark::State& state) {
 
 BENCHMARK(read_dense_store)->Iterations(1);
 BENCHMARK(run_large_store)->Iterations(1);
-BENCHMARK(run_arcade)->Arg(200'000)->Arg(2'000'000)->Iterations(5'000'000);
+// The arguments are the actors, and the commits in each write. A server that falls behind makes large writes.
+BENCHMARK(run_arcade)->ArgsProduct({{200'000, 2'000'000}, {50, 4000}})->Iterations(5'000'000);
 BENCHMARK_CAPTURE(write_hot_key, set, MutationType::set)->Iterations(5'000'000);
 BENCHMARK_CAPTURE(write_hot_key, add, MutationType::add)->Iterations(5'000'000);
 BENCHMARK(clear_small_ranges)->Iterations(2'000'000);
