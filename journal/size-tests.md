@@ -6,3 +6,31 @@
    machine, 40 engines and all servers compete for 32 cores exactly during the takeover, so its figures say little.
 2. Which resource limits 40 engines in three zones above 60,000 commits/s? Loopback has no link limit.
 3. Is the speed of an import proportional to the number of table servers? On one machine they share one disk.
+
+All machines are virtual, on shared hosts, with a round trip of about 2 ms through tunnels that use their cores. Their processors differ by up
+to a factor of 2. Each figure is of one run.
+
+## How the test is driven
+
+`bench/scale.py` runs the same fixed plan on every machine. The machines exchange start times and results as rows of the cluster under test. A first attempt passed absolute
+start times on the command line instead. Its command arrived a minute late, and two phases failed. We first blamed a slow opening of sessions; the logs showed an idle cluster.
+
+## 46 machines at f87658e
+
+Forty engines with 4 cores and six table servers with 8, in three zones, with 2,000,000 actors.
+
+| Run | Result |
+| --- | --- |
+| Leader killed 4 times at 60,000/s, with owner leases | Stalls of 72 to 152 ms; the lease ended after 655 to 798 ms; takeovers took 973, 1,074, 1,743 and 6,156 ms. No healthy lease ended. |
+| A zone cut off for 5 s | A stall of 80 ms; its actors were back after 4.7 s. |
+| Each log member killed and restarted, 8 s apart | Stalls of 68, 1,099 and 2,265 ms. A restart read the whole log for 3 to 5 s, so the next fault overlapped its catch-up. |
+| Cached sessions at 150,000/s and 250,000/s | 146,000/s with a median of 72 ms; saturation at 155,000/s, with the leader's and members' links as the probable limit. |
+
+This run's final verification failed: items and gold were intact, but four parts had ended with failed actions, so the expected counters were unknown. An engine
+of the preceding run had taken over actors of engines that had already finished, which fenced the next run's sessions. The same defect of the load generator caused the takeover of 6,156 ms.
+
+## 300 GB on 63 table servers at 6ca20ab
+
+Three log members with 8 cores, 60 table servers with one, and 40 loaders. Staging ran at 21 MiB/s for each loader, or 40 MiB/s for each server, and spread evenly.
+At 72%, 31 loaders had failed with "no progress for 120 s". All named the same three servers, whose staging queues were full. A server refused a file only after it had
+received it, so the repeated files probably used up the capacity that they were waiting for. Nine servers and two loaders on one machine had not shown this.
