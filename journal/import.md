@@ -76,7 +76,8 @@ These three changes were not measured separately.
 ## Wrong guesses
 
 - Every part checked that the range is empty. The second part did so after the first had split it, and started 5 s late with 160 shards. It now stops once another part has registered.
-- Sizes count only flushed files, so for a second after the publication the leader saw some servers as empty, and moved shards to them. Such shards are now reported as not measured.
+- Three shards moved right after each publication. The suspected cause was that sizes count only flushed files, so such shards are now reported as not measured. That left 105 shards
+  instead of 128, but the same three moves. Their cause was that placement counted the still undivided range against its first three servers.
 
 ## Open
 

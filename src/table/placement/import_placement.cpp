@@ -13,6 +13,13 @@
 namespace tillerkv {
 namespace {
 
+// Only the parts of active jobs have spans.
+bool is_in_any_span(const proto::Topology& topology, std::string_view key) {
+  const auto contains_key = [&](const proto::ImportPart& part) { return part.begin() <= key && key < part.end(); };
+  return std::ranges::any_of(
+      topology.imports(), [&](const proto::ImportJob& job) { return std::ranges::any_of(job.parts(), contains_key); });
+}
+
 // Chooses the servers with the fewest bytes, in different failure domains, for shards of equal size.
 class ServerSelector {
  public:
@@ -20,7 +27,7 @@ class ServerSelector {
       : topology_(*view.topology), domains_(topology_), shard_bytes_(shard_bytes) {
     std::vector<std::uint64_t> sizes(topology_.servers_size());
     for (int index = 0; index < topology_.shards_size(); ++index) {
-      if (!is_shard_reserved(topology_, index)) continue;
+      if (!is_in_any_span(topology_, topology_.shards(index).begin())) continue;
       for (const std::string& name : list_staging_servers(topology_.shards(index))) {
         if (!topology_.shards(index).is_lost() || find_server(topology_, name)) {
           sizes[domains_.get_server_index(name)] += shard_bytes;

@@ -1,0 +1,135 @@
+#include "table/placement/import_steps.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "common/bytes.h"
+#include "protocol/import_jobs.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::ImportRequest;
+
+constexpr int kKeysPerPart = 20'000;
+
+class ImportStepsTest : public testing::Test {
+ protected:
+  void create_cluster(int server_count, std::uint32_t part_count) {
+    std::vector<proto::Server> servers(server_count);
+    for (int index = 0; index < server_count; ++index) {
+      servers[index].set_name(fmt::format("table-{}", index));
+      servers[index].set_zone(fmt::format("zone-{}", index % 3));
+    }
+    view_.topology = std::make_shared<proto::Topology>(create_initial_topology(servers, kMinLogReplicaCount));
+    request_.mutable_job()->set_name("job");
+    request_.mutable_job()->set_begin("p/");
+    request_.mutable_job()->set_end("p0");
+    request_.mutable_job()->set_part_count(part_count);
+  }
+
+  std::string_view execute_step(Request::Step step, std::uint64_t job_id = 1) {
+    request_.set_step(step);
+    request_.set_job_id(step == Request::RESERVE ? 0 : job_id);
+    EXPECT_TRUE(validate_import_request(request_).has_value());
+    const Result<std::optional<proto::Topology>> next = plan_import_step(view_, request_);
+    if (!next) return get_error_name(next.error().code);
+    if (!*next) return "unchanged";
+    view_.topology = std::make_shared<proto::Topology>(**next);
+    return "changed";
+  }
+
+  // The parts have consecutive ranges of keys.
+  void begin_part(int part_index) {
+    const auto format_key = [&](int index) { return fmt::format("p/{:08}", part_index * kKeysPerPart + index); };
+    request_.mutable_part()->set_index(part_index);
+    request_.mutable_part()->set_begin(format_key(0));
+    request_.mutable_part()->set_end(format_key(kKeysPerPart));
+    request_.clear_sample_keys();
+    for (int index = 1; index < kKeysPerPart; ++index)
+      append_string(*request_.mutable_sample_keys(), format_key(index));
+    request_.set_sampled_bytes(std::uint64_t{1} << 40);
+    ASSERT_EQ(execute_step(Request::BEGIN_PART), "changed");
+  }
+
+  void expect_even_placement(int part_count, double tolerance) {
+    std::map<std::string, double> key_counts;
+    const proto::ImportReply state = describe_import(*view_.topology, request_);
+    for (const proto::ImportShard& shard : state.shards()) {
+      if (shard.begin() == "p/" || shard.end() == "p0") continue;
+      std::set<std::string> zones;
+      for (const std::string& name : shard.servers()) {
+        zones.insert(find_server(*view_.topology, name)->zone());
+        key_counts[name] += std::stoi(shard.end().substr(2)) - std::stoi(shard.begin().substr(2));
+      }
+      ASSERT_EQ(zones.size(), kShardReplicaCount);
+    }
+    const double mean = 1.0 * kShardReplicaCount * part_count * kKeysPerPart / view_.topology->servers_size();
+    EXPECT_EQ(key_counts.size(), view_.topology->servers_size());
+    EXPECT_THAT(key_counts, testing::Each(testing::Pair(testing::_, testing::DoubleNear(mean, tolerance * mean))));
+  }
+
+  ClusterView view_;
+  Request request_;
+};
+
+TEST_F(ImportStepsTest, OnePartFillsHundredsOfServersEvenly) {
+  create_cluster(699, 1);
+  execute_step(Request::RESERVE);
+  begin_part(0);
+  expect_even_placement(1, 0.08);
+}
+
+TEST_F(ImportStepsTest, PartsWithDisjointKeysFillServersEvenly) {
+  create_cluster(60, 8);
+  execute_step(Request::RESERVE);
+  for (const int part_index : {5, 0, 7, 1, 2, 6, 3, 4}) begin_part(part_index);
+  expect_even_placement(8, 0.15);
+}
+
+TEST_F(ImportStepsTest, DelayedStepsChangeNothingAfterAbort) {
+  create_cluster(3, 1);
+  execute_step(Request::RESERVE);
+  EXPECT_EQ(execute_step(Request::RESERVE), "unchanged");
+  begin_part(0);
+  execute_step(Request::FINISH_PART);
+  EXPECT_EQ(execute_step(Request::ABORT), "changed");
+  EXPECT_EQ(execute_step(Request::RESERVE), "conflict");
+  request_.set_last_job_id(1);
+  EXPECT_EQ(execute_step(Request::RESERVE), "changed");
+  for (const Request::Step step : {Request::BEGIN_PART, Request::FINISH_PART, Request::PUBLISH, Request::ABORT}) {
+    EXPECT_EQ(execute_step(step), "unchanged");
+  }
+}
+
+TEST_F(ImportStepsTest, PublicationNeedsAllPartsTheirRowsAndCurrentReplicas) {
+  create_cluster(3, 1);
+  execute_step(Request::RESERVE);
+  begin_part(0);
+  const RowTotals totals{.row_count = 2, .checksum = 7};
+  const std::uint64_t layout_hash = describe_import(*view_.topology, request_).layout_hash();
+  const auto publish_job = [&](std::uint64_t hash, const RowTotals& shard_totals) {
+    request_.set_layout_hash(hash);
+    request_.set_shard_totals(encode_shard_totals({&shard_totals, 1}));
+    return execute_step(Request::PUBLISH);
+  };
+  EXPECT_EQ(publish_job(layout_hash, totals), "conflict");
+  *request_.mutable_part()->mutable_totals() = encode_totals(totals);
+  execute_step(Request::FINISH_PART);
+  EXPECT_EQ(publish_job(layout_hash + 1, totals), "conflict");
+  EXPECT_EQ(publish_job(layout_hash, {.row_count = 2, .checksum = 8}), "invalid_argument");
+  EXPECT_EQ(publish_job(layout_hash, totals), "changed");
+  EXPECT_EQ(publish_job(layout_hash, totals), "unchanged");
+  EXPECT_EQ(execute_step(Request::ABORT), "unchanged");
+}
+
+TEST_F(ImportStepsTest, RangeIsNotReservedWhileReplicaIsDown) {
+  create_cluster(3, 1);
+  view_.servers["table-1"].outage_duration = view_.options.connection_timeout;
+  EXPECT_EQ(execute_step(Request::RESERVE), "unavailable");
+}
+
+}  // namespace
+}  // namespace tillerkv
