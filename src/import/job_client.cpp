@@ -151,7 +151,8 @@ Future<void> JobClient::wait_for_retry(Error cause, Instant deadline, Duration d
     co_return make_error(ErrorCode::timeout, "no progress for {} s: {}", to_seconds(timeout_), cause.message);
   }
   const Promise<void> promise;
-  core_->get_delays().schedule_task(now + delay, [promise] { promise.set_result({}); });
+  core_->get_delays().schedule_task(now + delay / 2 + core_->get_loop().draw_jitter(delay),
+                                    [promise] { promise.set_result({}); });
   co_return co_await promise.get_future();
 }
 

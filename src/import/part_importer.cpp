@@ -74,8 +74,7 @@ Future<PartImporter::Status> PartImporter::reserve_and_place() {
                          quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
   }
   client_.adopt_job(job.id());
-  is_resumed_ = find_part(job, plan_.part_index) != nullptr;
-  if (!is_resumed_) CO_RETURN_IF_ERROR(co_await register_part());
+  if (!find_part(job, plan_.part_index)) CO_RETURN_IF_ERROR(co_await register_part());
   CO_RETURN_IF_ERROR(client_.check_job());
   const proto::ImportPart* part = find_part(client_.get_state()->job(), plan_.part_index);
   if (!part || part->fingerprint() != plan_.fingerprint) {
@@ -211,28 +210,39 @@ Future<void> PartImporter::stage_file(std::shared_ptr<proto::Message> message) {
     CO_RETURN_IF_ERROR(client_.check_job());
     const std::vector<std::string> server_names = list_servers(*client_.get_state(), first_key);
     std::ignore = co_await client_.acquire_slots(server_names);
-    const Result<void> result = co_await write_file(message, server_names, is_resumed_ || deadline);
+    const Result<void> result = co_await write_file(message, server_names);
     client_.release_slots(server_names);
     if (result) co_return {};
-    if (!deadline) deadline = client_.compute_deadline();
+    // An overloaded server is writing other files.
+    if (!deadline || result.error().code == ErrorCode::overloaded) deadline = client_.compute_deadline();
     CO_RETURN_IF_ERROR(co_await client_.wait_for_retry(result.error(), *deadline, delay));
     CO_RETURN_IF_ERROR(co_await client_.refresh_state());
   }
 }
 
-Future<void> PartImporter::write_file(std::shared_ptr<proto::Message> message, std::vector<std::string> server_names,
-                                      bool may_exist) {
+Future<void> PartImporter::write_file(std::shared_ptr<proto::Message> message, std::vector<std::string> server_names) {
+  const auto send_without_rows = [&](proto::StagingRequest::Kind kind, const std::string& name) {
+    const auto request = std::make_shared<proto::Message>();
+    request->mutable_staging_request()->set_kind(kind);
+    request->mutable_staging_request()->set_file_name(message->staging_request().file_name());
+    return client_.send_staging_request(name, request);
+  };
+  std::vector<Future<proto::StagingReply>> replies;
+  replies.reserve(server_names.size());
+  for (const std::string& name : server_names) replies.push_back(send_without_rows(proto::StagingRequest::FIND, name));
   std::vector<std::string> target_names;
-  for (const std::string& name : server_names) {
-    if (may_exist) {
-      const auto query = std::make_shared<proto::Message>();
-      query->mutable_staging_request()->set_kind(proto::StagingRequest::FIND);
-      query->mutable_staging_request()->set_file_name(message->staging_request().file_name());
-      Result<proto::StagingReply> reply = co_await client_.send_staging_request(name, query);
-      CO_RETURN_IF_ERROR(reply);
-      if (reply->is_complete()) continue;
-    }
-    target_names.push_back(name);
+  Result<void> admission;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    Result<proto::StagingReply> reply = co_await std::move(replies[index]);
+    if (reply && !reply->is_complete()) target_names.push_back(server_names[index]);
+    if (!reply && (admission || admission.error().code == ErrorCode::overloaded))
+      admission = std::unexpected(reply.error());
+  }
+  if (!admission) {
+    // Slots that waited for a slow server would make the other replicas slow too.
+    for (const std::string& name : target_names)
+      std::ignore = co_await send_without_rows(proto::StagingRequest::WRITE, name);
+    co_return admission;
   }
   if (target_names.empty()) {
     count_probe("import_file_skipped");

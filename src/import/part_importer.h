@@ -61,14 +61,11 @@ class PartImporter {
   Future<Status> record_totals(RowTotals totals);
   Future<proto::ImportJob> send_abort(std::string reason);
   Future<void> stage_file(std::shared_ptr<proto::Message> message);
-  Future<void> write_file(std::shared_ptr<proto::Message> message, std::vector<std::string> server_names,
-                          bool may_exist);
+  Future<void> write_file(std::shared_ptr<proto::Message> message, std::vector<std::string> server_names);
 
   ImportPlan plan_;
   JobClient client_;
-  // These two are constant after begin_part.
-  std::vector<std::string> shard_ends_;
-  bool is_resumed_ = false;
+  std::vector<std::string> shard_ends_;  // Constant after begin_part.
   std::size_t file_count_ = 0;
 };
 

@@ -1,10 +1,12 @@
 """`tillerkv import` against real clusters."""
 
+import concurrent.futures
 import contextlib
 import gzip
 import json
 import pathlib
 import random
+import signal
 import subprocess
 
 import pytest
@@ -167,6 +169,24 @@ def test_abort_frees_the_range_and_the_files(cluster, large_input):
     require_success(cluster, "set", "large/key", "value")
     assert read_prefix(cluster, b"large/") == [(b"large/key", b"value")]
     wait_until(lambda: count_staged_files(cluster) == 0, "the removal of the staged files")
+
+
+def test_many_parts_wait_for_a_slow_server(cluster, tmp_path):
+    part_count = 40  # More than the slots of a server.
+    rows = generate_rows(b"slow/", part_count, 100_000)
+    command = ["import", "--prefix", "slow/", "--job", "slow", "--threads", 1, "--part"]
+    paths = [write_file(tmp_path / str(index), [row]) for index, row in enumerate(rows)]
+    require_success(cluster, *command, f"0/{part_count}", paths[0])
+    with concurrent.futures.ThreadPoolExecutor(part_count) as pool:
+        cluster.tables[0].send_signal(signal.SIGSTOP)
+        parts = [
+            pool.submit(require_success, cluster, *command, f"{index}/{part_count}", paths[index])
+            for index in range(1, part_count)
+        ]
+        concurrent.futures.wait(parts, timeout=3)
+        cluster.tables[0].send_signal(signal.SIGCONT)
+    assert any([part.result()["is_published"] for part in parts])
+    assert read_prefix(cluster, b"slow/") == sorted(rows)
 
 
 def test_import_spreads_over_zones_and_resumes_after_failures(start_cluster, large_input):

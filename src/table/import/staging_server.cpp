@@ -10,7 +10,13 @@ using Request = proto::StagingRequest;
 
 // One builds a file while the others wait for their syncs.
 constexpr int kWriteLoopCount = 3;
-constexpr std::size_t kMaxQueuedBytes = std::size_t{256} << 20;
+// A file is refused before it is sent, so that its resends take no time from a server that is behind.
+constexpr std::size_t kSlotCount = 24;
+// Covers the relays before this server.
+constexpr Duration kSlotDuration = 30s;
+// Only senders without a slot can exceed it.
+constexpr std::size_t kMaxQueuedBytes = 2 * kSlotCount * kMaxStagedFileBytes;
+constexpr Duration kStallTimeout = 60s;
 constexpr std::size_t kCallOverheadBytes = 4096;
 
 Result<const proto::ImportJob*> find_active_job(const ShardView& view, std::uint64_t job_id) {
@@ -90,6 +96,12 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
   Result<const proto::ImportJob*> job = find_active_job(*view, request.job_id());
   RETURN_IF_ERROR(job);
   RETURN_IF_ERROR(validate_role(role, get_required_role(**job)));
+  if (request.kind() == Request::FIND) RETURN_IF_ERROR(grant_slot(request.file_name()));
+  if (request.kind() == Request::WRITE && request.rows().empty()) {
+    complete_step(*call, proto::StagingReply());
+    return {};
+  }
+  if (request.kind() == Request::WRITE) slot_expiry_times_[request.file_name()] = Instant::max();
   if (request.kind() == Request::WRITE && !request.relay_servers().empty()) {
     const proto::Server* next = find_server(*view->layout.topology, request.relay_servers(0));
     if (!next) return make_error(ErrorCode::unavailable, "it knows no server {}", quote_key(request.relay_servers(0)));
@@ -103,12 +115,26 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
       complete_step(*call, std::move(reply));
     });
   }
-  const bool is_for_sealer = request.kind() == Request::COUNT || request.kind() == Request::SEAL;
+  const bool is_for_sealer = request.kind() != Request::WRITE;
   (is_for_sealer ? sealer_loop_ : *write_loops_[++call_count_ % write_loops_.size()]).post([this, call] {
     loop_.post(
         [this, call, reply = execute_request(call->message->staging_request())] { complete_step(*call, reply); });
   });
   return {};
+}
+
+Result<void> StagingServer::grant_slot(const std::string& file_name) {
+  if (!StagedName::parse_name(file_name))
+    return make_error(ErrorCode::invalid_argument, "the staged file name {} is malformed", quote_key(file_name));
+  const Instant now = loop_.get_time();
+  std::erase_if(slot_expiry_times_, [now](const auto& slot) { return slot.second <= now; });
+  if (slot_expiry_times_.size() < kSlotCount) {
+    progress_time_ = now;
+    slot_expiry_times_.try_emplace(file_name, now + kSlotDuration);
+    return {};
+  }
+  return make_error(now - progress_time_ < kStallTimeout ? ErrorCode::overloaded : ErrorCode::unavailable,
+                    "it has {} files to write", slot_expiry_times_.size());
 }
 
 Result<proto::StagingReply> StagingServer::execute_request(const Request& request) {
@@ -133,6 +159,9 @@ void StagingServer::complete_step(Call& call, Result<proto::StagingReply> reply)
   if (call.reply) call.reply = std::move(reply);
   if (--call.pending_count > 0) return;
   queued_bytes_ -= call.byte_count;
+  const Request& request = call.message->staging_request();
+  if (request.kind() != Request::FIND || !call.reply || call.reply->is_complete())
+    slot_expiry_times_.erase(request.file_name());
   proto::Message message;
   if (call.reply) {
     *message.mutable_staging_reply() = std::move(*call.reply);

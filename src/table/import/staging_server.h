@@ -27,6 +27,7 @@ class StagingServer {
 
   Result<void> handle_message(ChannelId channel_id, Channel& channel, proto::Message& message);
   Result<void> start_call(const std::shared_ptr<Call>& call, Role role);
+  Result<void> grant_slot(const std::string& file_name);
   // Runs on a disk loop.
   Result<proto::StagingReply> execute_request(const proto::StagingRequest& request);
   void complete_step(Call& call, Result<proto::StagingReply> reply);
@@ -41,6 +42,9 @@ class StagingServer {
   ChannelServer server_;
   std::size_t call_count_ = 0;
   std::size_t queued_bytes_ = 0;
+  // The files that may arrive or are being written, and when each loses that slot.
+  std::map<std::string, Instant> slot_expiry_times_;
+  Instant progress_time_;  // When a slot was last free.
 };
 
 }  // namespace tillerkv
