@@ -248,9 +248,8 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   }
   if (entry->is_abandoned) return;
   if (is_latency_sample(reply.id())) commit_latency_.add_duration(now - entry->arrival_time);
-  proto::Message message;
-  *message.mutable_commit_reply() = std::move(reply);
-  send_reply(*entry, message);
+  reply_message_.mutable_commit_reply()->Swap(&reply);
+  send_reply(*entry, reply_message_);
 }
 
 void CommitForwarder::handle_tick() {

@@ -123,6 +123,7 @@ class CommitForwarder {
   std::optional<Error> write_error_;
   bool accepts_deletions_ = false;
   BacklogModel backlog_model_;
+  proto::Message reply_message_;  // Reused, which saves an allocation for each reply.
 
   // By ID, from first_id_; null once answered.
   std::deque<std::unique_ptr<Entry>> entries_;

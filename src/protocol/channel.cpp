@@ -130,7 +130,7 @@ bool Channel::take_transfer_progress() {
 
 void Channel::handle_frame(std::string_view payload) {
   progress_frame_count_ += !payload.empty();
-  if (is_peer_client_) {
+  if (is_peer_client_ && payload.size() >= kMinCheckedFieldBytes) {
     if (const Result<void> result = validate_client_frame(payload); !result) return close_with_error(result.error());
   }
   proto::Message message;

@@ -12,6 +12,9 @@ class Descriptor;
 
 namespace tillerkv {
 
+// Fewer bytes cannot expand to much memory, whatever fields they hold, so they need no validation.
+inline constexpr std::size_t kMinCheckedFieldBytes = 256;
+
 // Checks a serialized proto::Message from a client before it is parsed. It fails if the parsed message could take much
 // more memory than its ByteSizeLong(): with many fields, many unknown fields, or a singular field that occurs twice.
 Result<void> validate_client_frame(std::string_view payload);

@@ -20,8 +20,6 @@ constexpr std::array<int, 6> kSeparateFieldNumbers = {Request::kIdFieldNumber,  
 // Two bytes repeat the longest shared prefix, whose length then takes two more.
 constexpr std::size_t kMaxExpansionFactor = kMaxSharedKeyBytes / 2 + 2;
 constexpr std::size_t kMaxProbeBytes = 1024;
-// Fewer bytes cannot expand to much memory, whatever fields they hold.
-constexpr std::size_t kMinCheckedFieldBytes = 256;
 
 template <typename Integer>
 Integer saturate_to(std::uint64_t value) {

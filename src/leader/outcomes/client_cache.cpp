@@ -55,7 +55,9 @@ void ClientCache::put_entry(std::string_view client_id, const Entry& entry, Vers
   } else if (entry.write_version == 0) {
     last_forgotten_version_ = std::max(last_forgotten_version_, committed_version);
   }
-  position->second.bytes.assign(entry.row.begin(), entry.row.end());
+  // InlinedVector::assign copies one byte at a time.
+  position->second.bytes.resize(entry.row.size());
+  entry.row.copy(position->second.bytes.data(), entry.row.size());
   position->second.write_version = entry.write_version;
 }
 

@@ -187,6 +187,7 @@ void CommitPipeline::form_batches() {
     resolver_.set_blocked_ranges(administration_.get_blocked_ranges());
     end_expired_leases();
     activations_.start_batch();
+    batch_start_time_ = loop_.get_time();
     const conflict::Work work_limit =
         index.get_total_work() + kMaxConflictStepsPerBatch * (options_.conflict_step_duration / 1ns);
     for (std::size_t count = 0;
@@ -194,6 +195,7 @@ void CommitPipeline::form_batches() {
       has_more = decide_next_request(replies);
       if (index.has_backlog() || index.get_total_work() >= work_limit) break;
     }
+    decided_storage_.clear();
 
     if (std::exchange(needs_batch_, false) || resolver_.get_batch_bytes() > 0) {
       const Instant now = loop_.get_time();
@@ -265,6 +267,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   } else {
     replies.emplace_back(pending.origin, make_pending_reply(request, reply));
   }
+  decided_storage_.push_back(std::move(pending.storage));
   return true;
 }
 
@@ -272,13 +275,13 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
 // order.
 bool CommitPipeline::try_hold_request(PendingRequest& pending) {
   reservations_.set_next_version(commit_point_.version + 1);
-  if (!reservations_.is_empty() && reservations_.try_hold_successor(pending, loop_.get_time())) {
+  if (!reservations_.is_empty() && reservations_.try_hold_successor(pending, batch_start_time_)) {
     expire_reservations();
     return true;
   }
   if (!read_checks_.holds_client(pending.request.client_id)) {
     if (loader_.try_hold_request(pending)) return true;
-    if (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time())) {
+    if (!reservations_.is_empty() && reservations_.try_hold_request(pending, batch_start_time_)) {
       expire_reservations();
       return true;
     }

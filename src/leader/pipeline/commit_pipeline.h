@@ -114,6 +114,10 @@ class CommitPipeline {
   std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
   ReadCheckQueue read_checks_{loop_, resolver_, options_,
                               std::bind_front(&CommitPipeline::release_checked_requests, this)};
+  Instant batch_start_time_;
+  // Released after the open batch. An atomic decrement after each decision would wait for the cache misses of its
+  // stores.
+  std::vector<std::shared_ptr<const void>> decided_storage_;
   std::deque<Batch> batches_;
   AppendWindow append_window_;
   std::deque<Validation> validations_;

@@ -129,13 +129,24 @@ bool Resolver::is_rolled_back(Version version) const {
 }
 
 void Resolver::cache_system_rows(std::string_view mutations, Version write_version) {
+  // The cache misses of one group overlap.
+  constexpr std::size_t kGroupSize = 16;
+  absl::InlinedVector<std::pair<std::string_view, std::string_view>, kGroupSize> rows;
+  const auto cache_rows = [&] {
+    for (const auto& [client_id, row] : rows) client_cache_.prefetch_index(client_id);
+    for (const auto& [client_id, row] : rows) client_cache_.prefetch_entry(client_id);
+    for (const auto& [client_id, row] : rows) add_client_row(client_id, {row, write_version});
+    rows.clear();
+  };
   visit_mutations(mutations, [&](const Mutation& mutation) {
     if (mutation.key.starts_with(kClientRecordPrefix)) {
-      add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {mutation.operand, write_version});
+      rows.emplace_back(mutation.key.substr(kClientRecordPrefix.size()), mutation.operand);
+      if (rows.size() == kGroupSize) cache_rows();
     } else if (mutation.key.starts_with(kLeaseTablePrefix)) {
       leases_.replay_mutation(mutation, write_version);
     }
   });
+  cache_rows();
 }
 
 void Resolver::publish_range(std::string_view job_name, const KeyRange& range) {
