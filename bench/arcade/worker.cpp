@@ -190,6 +190,16 @@ void Worker::start_reopening(Home& home) {
   }
 }
 
+// An actor that moves starts with an empty cache. Its bounds therefore differ from those of its previous session, whose
+// rows the client would share.
+std::vector<CacheRange> Worker::make_cache_ranges(ActorId actor) {
+  if (!options_.caches_sessions) return {};
+  KeyRange range = make_live_range(actor);
+  const std::optional<Session>& previous = get_session(actor).session;
+  if (previous) range.end.append(1 + previous->get_generation() % 2, '\0');
+  return {{std::move(range.begin), std::move(range.end)}};
+}
+
 // A busy actor reopens its session itself.
 Future<void> Worker::reopen_sessions(Home& home) {
   while (home.next_reopen_index < home.actors.size()) {
@@ -203,10 +213,7 @@ Future<void> Worker::reopen_sessions(Home& home) {
         track_task(run_actor(actor));
         continue;
       }
-      KeyRange range = make_live_range(actor);
-      requests.push_back({make_client_id(actor)});
-      if (options_.caches_sessions)
-        requests.back().cache_ranges.emplace_back(std::move(range.begin), std::move(range.end));
+      requests.push_back({make_client_id(actor), make_cache_ranges(actor)});
     }
     const Stream<SessionResult> results =
         home.client.open_sessions(std::move(requests), {.pipeline_depth = options_.pipeline_depth});

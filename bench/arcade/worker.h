@@ -74,6 +74,7 @@ class Worker final : public TrafficSource {
   void record_error(const Error& error);
   void record_action(const Action& action, Instant arrival, const Result<bool>& is_committed);
   bool needs_session(ActorId actor);
+  std::vector<CacheRange> make_cache_ranges(ActorId actor);
 
   std::size_t get_home_node(ActorId actor) const { return actor % homes_.size(); }
   Home& get_home(ActorId actor) { return *homes_[get_home_node(actor)]; }

@@ -121,8 +121,7 @@ Future<void> Worker::open_session(ActorId actor, std::optional<Session> opened_s
   ActorSession& state = get_session(actor);
   const KeyRange range = make_live_range(actor);
   for (int attempt = 1;; ++attempt) {
-    SessionOptions session_options{.pipeline_depth = options_.pipeline_depth};
-    if (options_.caches_sessions) session_options.cache_ranges.emplace_back(range.begin, range.end);
+    SessionOptions session_options{.cache_ranges = make_cache_ranges(actor), .pipeline_depth = options_.pipeline_depth};
     Result<Session> session = opened_session ? Result<Session>(*opened_session)
                                              : co_await get_home(actor).client.open_session(make_client_id(actor),
                                                                                             std::move(session_options));
