@@ -34,8 +34,14 @@ void SessionCache::add_ranges(RangeCache& cache, std::vector<CacheRange> bounds,
     KeyRange merged{std::move(next->begin), std::move(next->end)};
     for (++next; next != bounds.end() && next->begin < merged.end; ++next) merged.end = std::max(merged.end, next->end);
     CachedRange& rows = cache.add_range(std::move(merged), min_version, listener);
-    if (rows.get_version() < min_version) cache.await_version(rows, min_version, listener);
     ranges_.push_back({&rows, min_version});
+  }
+  await_min_versions(cache, listener);
+}
+
+void SessionCache::await_min_versions(RangeCache& cache, CachedRange::Listener& listener) const {
+  for (const Range& range : ranges_) {
+    if (range.rows->get_version() < range.min_version) cache.await_version(*range.rows, range.min_version, listener);
   }
 }
 

@@ -21,6 +21,8 @@ class SessionCache {
   void remove_ranges(RangeCache& cache, CachedRange::Listener& listener);
   // Also true while a range that another session has loaded is behind the `min_version` of add_ranges.
   bool is_loading() const;
+  // Notifies `listener` once for each shared range that is behind: when it has caught up, or is interrupted.
+  void await_min_versions(RangeCache& cache, CachedRange::Listener& listener) const;
   void resume_listener(CachedRange::Listener& listener) const;
   std::size_t get_range_count() const { return ranges_.size(); }
   CachedRange& get_range(std::size_t index) const { return *ranges_[index].rows; }

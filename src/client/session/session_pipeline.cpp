@@ -34,6 +34,8 @@ void SessionPipeline::attach_session(const std::shared_ptr<SessionState>& sessio
   entry_->pipeline = shared_from_this();
   cache_.raise_min_snapshot_version(entry_->open_version);
   if (!cache_.is_loading()) return task();
+  // An interruption during the opening may have used up the first notification.
+  cache_.await_min_versions(core_.get_range_cache(), *this);
   loaded_task_ = std::move(task);
   schedule_load_timeout(deadline);
 }

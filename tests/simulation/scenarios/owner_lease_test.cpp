@@ -334,6 +334,27 @@ TEST_F(ActivationTest, CommitsAndSingleOpeningOvertakeBulkOpenings) {
   EXPECT_EQ(read_elements(results).size(), 10'000U);
 }
 
+TEST_F(ActivationTest, OpeningFinishesIfItsSharedRangeResumesMeanwhile) {
+  start_nodes();
+  Machine& node = get_follower();
+  const Engine& engine = start_engine(node);
+  const Session session = claim_actor(engine, "actor");
+  intercept_frames(FrameAction::postpone, [](const SimulatedFrame& frame) {
+    return frame.target_address.starts_with("engine") && (frame.get_type() == proto::Message::kSubscriptionReply ||
+                                                          frame.decode_message().commit_reply().first_sequence() != 0);
+  });
+  get_cluster().kill_process(node);
+  run_for(50ms);
+  require_value(wait_for(set_value(engine.database, "other", "")));
+  Future<Session> opening = engine.database.open_session("observer", {.cache_ranges = make_ranges("actor")});
+  run_for(10ms);
+
+  release_frames();
+  run_for(500ms);
+
+  EXPECT_TRUE(opening.await_ready());
+}
+
 TEST_F(ActivationTest, ClosedStreamReleasesUnreadSessions) {
   start_nodes();
   const Engine& engine = start_engine(get_follower());
