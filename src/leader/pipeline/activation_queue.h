@@ -54,7 +54,7 @@ class ActivationQueue {
   static constexpr std::ptrdiff_t kShareDivisor = 5;
   // A commit waits for its whole batch at each later stage. Bulk requests therefore fill a batch only up to this count,
   // unless no commit has arrived for kIdleBatchCount batches. See journal/activation.md.
-  static constexpr std::ptrdiff_t kMaxFillCount = 2 * kGroupSize;
+  static constexpr std::ptrdiff_t kMaxFillCount = 4 * kGroupSize;
   static constexpr std::uint64_t kIdleBatchCount = 32;
 
   std::deque<PendingRequest> urgent_requests_;

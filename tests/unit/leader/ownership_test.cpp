@@ -317,11 +317,11 @@ TEST(ActivationQueueTest, KeepsBatchesSmallOnlyWhileCommitsArrive) {
   };
 
   for (int index = 0; index < 32; ++index) {
-    EXPECT_EQ(fill_batch(), 128U);
+    EXPECT_EQ(fill_batch(), 256U);
     EXPECT_TRUE(activations.needs_next_batch());
   }
 
-  EXPECT_EQ(fill_batch(), 10'000U - 32 * 128);
+  EXPECT_EQ(fill_batch(), 10'000U - 32 * 256);
   EXPECT_FALSE(activations.needs_next_batch());
 }
 
