@@ -19,7 +19,17 @@ Only the chosen options were built. The others were rejected by the reasoning gi
 | Which time counts toward a TTL? | A timer that runs until most nodes have been silent for 300 ms. It would count 400 of 500 ms before it noticed an outage. | The time of the median node's last heartbeat, which travels behind the same queues as renewals. One step counts at most a third of a TTL. |
 | How does an idle session learn of a fence? | A watch for each session, which costs several times as much as the opening. | One subscription to the lease's index. |
 
-Counted time does not carry over between leaders. Random seeds with about 200 elections a second therefore never expire a lease, and neither does a leader kill every 1.3 s with a TTL of 2 s.
+## Carrying the TTL across leaders
+
+Each leader first started the TTL again, so a leader kill every 1.3 s kept a dead engine's lease with a TTL of 2 s forever.
+
+| Option | Assessment |
+| --- | --- |
+| Log the counted time | It needs a further row, and a further commit to undo it when a renewal arrives. Not built. |
+| Announce it to the nodes | Chosen. The list is empty while all engines renew, and a node that misses it only starts the TTL again. |
+
+Either copy can be outdated, because the old leader may have received one more renewal. The new leader therefore also misses two renewals itself.
+With a fifth of the TTL between renewals, that would be 4 minutes for the longest TTL, so the interval is now at most 1 s.
 
 ## Mistakes
 
@@ -27,7 +37,9 @@ Counted time does not carry over between leaders. Random seeds with about 200 el
 - The clock first followed the nodes' existing reports. A node behind a relay or a tunnel sends none, so no lease expired while most nodes were relayed. Heartbeats now take every route.
 - Destroying a session first released it, like `close`. An uncaught exception in a Python engine then left 1 of its 200 actors for the takeover. Only `close` and undelivered claims release now.
 - The check that no healthy lease ends failed in a seed whose leader's clock ran 9.3 times too fast, which makes the TTL 54 ms. It is now skipped if a node has led with a clock rate of 2.5 or more, at which a TTL no longer covers the two rounds in which a client replaces its nodes.
-- Renewals share the client's thread. Dropping 200,000 sessions at once delayed them beyond a TTL of 0.3 s, and once beyond 2 s at a load average of 63. A thread of their own would fix that, but would keep the lease of a client whose main thread hangs. This is open.
+- Renewals first shared the client's thread. Dropping 200,000 sessions at once delayed them beyond a TTL of 0.3 s, and once beyond 2 s at a load average of 63. They now have a thread of their own. That keeps the lease of a client whose main thread hangs, which manual renewal covers. Every client pays for one idle thread.
+- A manual lease ended while `close` or the exit waited for queued calls, because nobody could call `renew`. The library now renews it during that wait.
+- In the benchmark, an engine with a late clock took over the engines that had finished the run. That appeared as a takeover of 6.2 s after the last fault.
 
 ## Results
 
@@ -40,4 +52,4 @@ One run on a shared machine with a load average of 36, with 5 engines, 250,000 a
 | Leader killed, twice | 50,000 and 62,478 | 31, 31 | 534, 603 | 885, 1,167 |
 | Leader paused, twice | 50,000 and 62,501 | 37, 44 | 559, 615 | 1,137, 1,281 |
 
-Three of the four miss the goal. Only four survivors shared the claims; more engines and separate machines have not been measured.
+Three of the four miss the goal. Only four survivors shared the claims. [activation.md](activation.md) has the runs with 40 engines.
