@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMinArrivalInterval = 100us;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kRetryDelay = 10ms;
+constexpr Timeout kClaimTimeout = 10min;  // Of all the claims of one share.
 // The arrivals of a failed engine's actors are generated again from up to this long before the fault.
 constexpr Duration kProgressInterval = 50ms;
 
@@ -64,8 +65,8 @@ Future<std::int64_t> Engine::claim_actors(std::vector<ActorId> actors, std::size
     KeyRange range = make_live_range(actor);
     requests.push_back({make_client_id(actor), {{std::move(range.begin), std::move(range.end)}}});
   }
-  const Stream<SessionResult> results =
-      client_->open_sessions(std::move(requests), {.pipeline_depth = options_.pipeline_depth, .lease = lease_});
+  const Stream<SessionResult> results = client_->open_sessions(
+      std::move(requests), {.pipeline_depth = options_.pipeline_depth, .timeout = kClaimTimeout, .lease = lease_});
   std::int64_t opened_count = 0;
   std::optional<Error> error;
   while (true) {
