@@ -44,6 +44,9 @@ struct ServerView {
   // The zone of the connected process.
   std::string zone;
   bool is_in_maintenance = false;
+  // See BalanceDamper. The keys are ascending.
+  bool is_load_transient = false;
+  std::vector<std::string> new_shard_begins;
 };
 
 struct ShardUsage {

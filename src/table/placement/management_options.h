@@ -41,6 +41,8 @@ struct ManagementOptions {
   // Shards move for their load only from a server with this many times the mean load. Loads are sampled and vary, so
   // the extremes of many servers always differ by more than balance_tolerance.
   double overload_factor = 1.4;
+  // An overload must last this long to cause moves, and balancing leaves a new replica in place for as long.
+  Duration balance_delay = 30s;
   // Concurrent copies to one server. The replicas of a shard serve about as many each.
   int max_copies_per_server = 4;
   // Concurrent copies that drain one server or take shards out of its zone, while all their replicas are healthy.

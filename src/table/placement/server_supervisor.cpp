@@ -67,6 +67,7 @@ void ServerSupervisor::handle_snapshot(LogSnapshot snapshot) {
   trim_flushed_records();
   if (log_.committed_topology != topology_) delay_outage_records();
   publish_summary();
+  balance_damper_.add_sample(state_->summary.get_value()->view, loop_.get_time());
   if (!log_.should_plan) return;
   planning_loop_.post([execute_plan = handlers_.execute_plan, summary = state_->summary.get_value(),
                        retention_index = get_retention_index(), commit_index = log_.commit_index] {
@@ -226,6 +227,7 @@ ClusterView ServerSupervisor::create_view() const {
     const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
     server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
   }
+  balance_damper_.describe_servers(loop_.get_time(), view);
   view.unix_time_ms = loop_.get_unix_time_ms();
   view.shard_ages = shard_ages_.compute_ages(loop_.get_time());
   return view;

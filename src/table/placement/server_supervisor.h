@@ -7,6 +7,7 @@
 
 #include "common/guarded.h"
 #include "protocol/conversions.h"
+#include "table/placement/balance_damper.h"
 #include "table/placement/commit_throttle.h"
 #include "table/placement/gc_planning.h"
 #include "table/placement/outage_tracker.h"
@@ -118,6 +119,7 @@ class ServerSupervisor {
   std::unique_ptr<Timer> throttle_timer_;
   std::unique_ptr<Timer> summary_timer_;
 
+  BalanceDamper balance_damper_;
   LogSnapshot log_;
   TopologyPtr topology_;
   std::map<std::string, OutageTracker> outage_trackers_;  // Of topology_, by server name.

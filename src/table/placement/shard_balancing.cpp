@@ -112,10 +112,11 @@ class Balancer {
   Imbalance compute_imbalance(const Server& source, const Server& target) const {
     const bool is_within_domain = source.domain == target.domain;
     const Weight mean = (is_within_domain ? domain_weights_[source.domain] : server_weight_).get_mean();
-    return {.difference = source.weight - target.weight,
-            .mean = mean,
-            .tolerance = std::max(min_tolerance_, options_.balance_tolerance * mean.size),
-            .is_overloaded = source.weight.load > options_.overload_factor * mean.load};
+    return {
+        .difference = source.weight - target.weight,
+        .mean = mean,
+        .tolerance = std::max(min_tolerance_, options_.balance_tolerance * mean.size),
+        .is_overloaded = !source.state.is_load_transient && source.weight.load > options_.overload_factor * mean.load};
   }
 
   std::vector<MovableShard> list_movable_shards(const Server& source) const {
@@ -128,6 +129,7 @@ class Balancer {
       const bool is_negligible =
           plan_.get_weight(index).get_sum() < kMinRelativeWeight * shard_weight_.get_mean().get_sum();
       if (is_load_rising || is_negligible || usage.is_oversized || !plan_.can_move_replica(index, source)) continue;
+      if (std::ranges::binary_search(source.state.new_shard_begins, plan_.get_shard(index).begin())) continue;
       if (is_shard_reserved(*plan_.get_view().topology, index)) continue;
       shards.push_back({index, plan_.get_domains().list_final_domains(plan_.get_shard(index))});
       shards.back().other_domains.remove_domain(source.domain);

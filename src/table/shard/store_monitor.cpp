@@ -12,7 +12,7 @@ constexpr Duration kShardInterval = 1s;
 // A size split key is reused for as many rounds as it takes to find about this many in each.
 constexpr std::size_t kSplitKeysPerRound = 64;
 constexpr std::size_t kMinLoadSampleCount = 16;
-// The weight of the newest round in sustained_load. A move takes a minute, so it must not follow shorter bursts.
+// The weight of the newest round in sustained_load. Moves must not follow short bursts.
 constexpr double kLoadSmoothing = 0.05;
 
 // Returns the key that divides the sorted `keys` most evenly, or an empty one if a side would have under a tenth.

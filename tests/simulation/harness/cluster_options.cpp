@@ -46,6 +46,7 @@ void vary_management_options(SimulatedRandom& random, ManagementOptions& managem
   vary_value(random, management.min_split_load, 10, 500);
   vary_value(random, management.load_split_delay, 100ms, 2s);
   vary_value(random, management.merge_delay, 200ms, 5s);
+  management.balance_delay = management.load_split_delay;
   vary_value(random, management.max_copies_per_server, 1, 4);
 }
 
