@@ -182,21 +182,11 @@ class RocksRowStore final : public RowStore {
   Version get_gc_watermark() const override { return gc_watermark_; }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
-    Result<void> result = damage_detector_.repeat_read([&] { return read_layers(request, version, reply); });
-    if (result || result.error().code != ErrorCode::corruption) return result;
-    const Version flushed_version = get_view()->flushed->version;
-    Result<void> tables_result =
-        version < flushed_version ? damage_detector_.repeat_read([&] { return probe_tables(request); }) : result;
-    if (!tables_result) {
-      if (tables_result.error().code != ErrorCode::corruption) return tables_result;
-      damage_detector_.record_read_damage(request, tables_result.error());
-    } else if (!is_failed_read_call(result.error().message)) {
-      LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, result.error().message);
-      RETURN_IF_ERROR(raise_gc_watermark(flushed_version));
-      return read_layers(request, version, reply);
-    }
-    // Another replica may be able to read the remaining rows, but not these.
-    return has_progress(reply) ? Result<void>() : result;
+    return read_and_record_damage(request, version, reply, /*is_bulk=*/false);
+  }
+
+  Result<void> read_bulk_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
+    return read_and_record_damage(request, version, reply, /*is_bulk=*/true);
   }
 
   Result<RowChanges> read_changes(const KeyRange& range, Version base_version, Version last_version) override {
@@ -225,7 +215,7 @@ class RocksRowStore final : public RowStore {
 
   Result<FileDamage> locate_damage() override {
     const std::optional<Error> damage = get_damage();
-    if (!damage) return make_error(ErrorCode::unavailable, "the row store knows no damaged file");
+    if (!damage) return make_error(ErrorCode::corruption, "the row store knows no damaged file");
     return locate_damaged_blocks(database_.get_tables(), *damage);
   }
 
@@ -297,6 +287,25 @@ class RocksRowStore final : public RowStore {
     Version version;
   };
 
+  Result<void> read_and_record_damage(const proto::ReadRequest& request, Version version, proto::ReadReply& reply,
+                                      bool is_bulk) {
+    Result<void> result = damage_detector_.repeat_read([&] { return read_layers(request, version, reply, is_bulk); });
+    if (result || result.error().code != ErrorCode::corruption) return result;
+    const Version flushed_version = get_view()->flushed->version;
+    Result<void> tables_result =
+        version < flushed_version ? damage_detector_.repeat_read([&] { return probe_tables(request); }) : result;
+    if (!tables_result) {
+      if (tables_result.error().code != ErrorCode::corruption) return tables_result;
+      damage_detector_.record_read_damage(request, tables_result.error());
+    } else if (!is_failed_read_call(result.error().message)) {
+      LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, result.error().message);
+      RETURN_IF_ERROR(raise_gc_watermark(flushed_version));
+      return read_layers(request, version, reply, is_bulk);
+    }
+    // Another replica may be able to read the remaining rows, but not these.
+    return has_progress(reply) ? Result<void>() : result;
+  }
+
   // Reads the rows of `request` from the tables of the newest state, also where a buffer or a cache hides those.
   Result<void> probe_tables(const proto::ReadRequest& request) {
     const std::shared_ptr<const ReadView> view = get_view();
@@ -339,7 +348,8 @@ class RocksRowStore final : public RowStore {
   }
 
   // After `corruption`, `reply` is valid, and ends before the damage.
-  Result<void> read_layers(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
+  Result<void> read_layers(const proto::ReadRequest& request, Version version, proto::ReadReply& reply,
+                           bool is_bulk = false) {
     const std::shared_ptr<const ReadView> view = get_view();
     RETURN_IF_ERROR(check_retention(version));
     reply.clear_values();
@@ -349,9 +359,11 @@ class RocksRowStore final : public RowStore {
     ReadBudget budget{static_cast<std::int64_t>(kReadReplyBytes) - std::ssize(reply.values()), kMaxScannedKeys,
                       min_empty_range_cost_};
     for (const proto::RangeRequest& range : request.ranges()) {
-      const Scan scan{range.begin(), std::min<std::string_view>(range.end(), kRowKeyLimit), range.is_reverse(), version,
-                      &empty_ranges_};
+      const Scan scan{range.begin(),      std::min<std::string_view>(range.end(), kRowKeyLimit),
+                      range.is_reverse(), version,
+                      &empty_ranges_,     is_bulk};
       proto::RangeReply& range_reply = *reply.add_ranges();
+      if (is_bulk) range_reply.mutable_rows()->reserve(kReadReplyBytes + kReadReplyBytes / 8);
       if (scan.begin >= scan.end) continue;
       if (result && !budget.is_exhausted()) {
         result = database_.scan_rows(*view, scan, range.limit(), budget, range_reply);

@@ -57,6 +57,7 @@ struct Scan {
   bool is_reverse = false;
   Version version = 0;
   const EmptyRanges* empty_ranges = nullptr;  // Optional: what scan_layers may skip.
+  bool is_bulk = false;                       // See RowStore::read_bulk_rows.
 };
 
 // Selects the writes to [begin, end) after `base_version` and through `last_version`.

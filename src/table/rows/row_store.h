@@ -111,6 +111,10 @@ class RowStore {
   // Returns transaction_too_old if `version` is below the GC watermark. Damage that affects only old versions raises
   // it. Other damage ends the reply early, or gives `corruption` if no value or row precedes it.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
+  // The same for long scans of rows that will not be read again soon, which therefore displace nothing from a cache.
+  virtual Result<void> read_bulk_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
+    return read_rows(request, version, reply);
+  }
   // Returns writes that turn the rows of `range` at `base_version` into those at each version through `last_version`.
   // To stay near kReadReplyBytes, it shortens the range, or covers only earlier versions of the first key.
   // Its requirements and errors are those of read_rows at `base_version`, but it does not record damage.

@@ -42,7 +42,11 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       scrub_worker_(loop, host.create_loop("shard-scrub"), state),
       repairer_(loop, scrub_worker_, state, directory_, peers_, copier_,
                 {.request_flush = [this] { needs_prompt_flush_ = true; },
-                 .reopen_store = [this] { stop_store(); },
+                 .reopen_store =
+                     [this] {
+                       reopen_delay_ = {};
+                       stop_store();
+                     },
                  .handle_write_error = [this](const Error& error) { record_error(error); }}),
       scrubber_({loop, state, peers_, scrub_worker_, identity.name, std::bind_front(&LogApplier::replace_range, this)},
                 options.scrub_interval),
@@ -76,6 +80,7 @@ void LogApplier::open_store() {
   damage_.reset();
   repair_sources_.reset();
   ++store_generation_;
+  has_open_failed_ = true;
   open_time_ = flush_time_ = rebuild_progress_time_ = loop_.get_time();
   if (should_erase_) {
     count_probe("shard_store_erased");
@@ -91,6 +96,7 @@ void LogApplier::open_store() {
   auto writer = ShardWriter::open(loop_, state_, directory_.get_identity(), store_, store_generation_, notify_readers_);
   if (!writer) return record_error(writer.error());
   writer_ = std::move(*writer);
+  has_open_failed_ = false;
   watches_.publish_restart(writer_->get_position().point);
   directory_.add_known_point(writer_->get_position().point);
   if (const TopologyPtr& topology = writer_->get_layout().topology) directory_.connect_members(*topology);
@@ -100,7 +106,6 @@ void LogApplier::open_store() {
   follow_log();
   maintenance_timer_->start(kMaintenanceInterval);
   repairer_.set_writer(writer_.get());
-  if (damage_) repairer_.start_repair();
   repairer_.advance_repair();
 }
 
@@ -146,8 +151,9 @@ void LogApplier::check_damage() {
   const std::optional<Error> damage = store_->get_damage();
   if (!damage && std::exchange(damage_, std::nullopt)) needs_prompt_flush_ = true;
   if (!damage || damage_) return;
-  LOG_ERROR("the row store found corruption: {}; it serves its other rows until other servers can replace all of them",
-            damage->message);
+  LOG_ERROR(
+      "the row store found corruption: {}; it serves its other rows until other servers can replace the damaged ones",
+      damage->message);
   record_damage(*damage);
 }
 
@@ -161,8 +167,9 @@ void LogApplier::replace_range(const KeyRange& range) {
 }
 
 bool LogApplier::request_erasure() {
+  if (writer_ && repairer_.get_phase() == DamageRepairer::Phase::idle) repairer_.start_repair();
   const DamageRepairer::Phase phase = repairer_.get_phase();
-  const bool is_confined = writer_ && phase != DamageRepairer::Phase::unconfined;
+  const bool is_confined = !has_open_failed_ && phase != DamageRepairer::Phase::unconfined;
   if (is_confined && (phase != DamageRepairer::Phase::lacks_source || !repair_sources_->can_replay_shards())) {
     state_.is_claiming_repair = false;
     return false;

@@ -85,6 +85,7 @@ class LogApplier {
   std::optional<proto::LogBase> gap_base_;     // While it is set, only saved records are applied.
   std::unique_ptr<RecordSaver> record_saver_;  // Null unless the server may return to erased rows.
   bool should_erase_ = false;
+  bool has_open_failed_ = false;
   Duration reopen_delay_{};
   Instant open_time_;
   // The first commit index that was announced after the store opened. The erased rows are not newer.

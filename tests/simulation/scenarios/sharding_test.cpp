@@ -32,7 +32,8 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<CrashTa
     const std::uint64_t committed_step = get_monitor().get_topology().index();
     if (GetParam() == CrashTarget::copy_source || GetParam() == CrashTarget::copy_target) {
       if (frame.get_type() == proto::Message::kCopyReply && frame.target_address.starts_with("table") &&
-          !frame.decode_message().read_reply().ranges().empty() && crashed_steps_.insert(committed_step).second) {
+          !(frame.decode_message().copy_reply().rows() + frame.decode_message().copy_reply().changes()).empty() &&
+          crashed_steps_.insert(committed_step).second) {
         crash_target_ = get_cluster().find_machine(GetParam() == CrashTarget::copy_source ? frame.source_address
                                                                                           : frame.target_address);
       }

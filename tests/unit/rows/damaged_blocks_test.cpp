@@ -1,4 +1,7 @@
 // One flipped bit anywhere in a table costs only the rows of its block.
+#include <gtest/gtest-spi.h>
+#include <rocksdb/sst_file_reader.h>
+
 #include <fstream>
 #include <random>
 
@@ -16,9 +19,18 @@ const KeyRange kAllKeys{"", std::string(kKeySpaceEnd)};
 
 class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterface<int> {
  protected:
-  // Each flush has an interleaved part of the keys. With enough flushes, they are compacted.
+  // Each flush has an interleaved part of the keys. With enough flushes, they are compacted. Without any, the rows
+  // are ingested, and their table has no copy of its tail.
   void write_tables(int flush_count) {
     reopen_store();
+    if (flush_count == 0) {
+      std::string rows;
+      for (int index = 0; index < kRowCount; ++index)
+        append_row(rows, fmt::format("key/{:06}", index), std::string(100, 'v'));
+      require_success(store_->get_staged_files().write_file("rows", rows));
+      require_success(store_->ingest_files({++version_, {{"key/", "key0"}}, {"rows"}}, {}, ""));
+      require_success(store_->flush_writes());
+    }
     for (int flush = 0; flush < flush_count; ++flush) {
       std::string mutations;
       for (int index = flush; index < kRowCount; index += flush_count) {
@@ -53,6 +65,7 @@ class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterfac
     flip_bits(offset, byte_count);
     if (!is_open_during_damage) reopen_store();
     int row_count = 0;
+    if (is_open_during_damage) EXPECT_FALSE(store_->verify_file(file_.name));
     // The open may have restored a tail.
     if (!store_->verify_file(file_.name)) {
       const Result<FileDamage> damage = store_->locate_damage();
@@ -83,6 +96,14 @@ class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterfac
     return row_count;
   }
 
+  void compact_table() {
+    // The deletion makes a full compaction due.
+    write_version(++version_, pack_mutations({{MutationType::clear_range, "", "key/008000"}}));
+    require_success(store_->flush_writes());
+    EXPECT_TRUE(
+        wait_until([&] { return std::ranges::count(store_->list_files(kAllKeys), file_.name, &RowFile::name) == 0; }));
+  }
+
   Version version_ = 0;
   Rows rows_;
   RowFile file_;
@@ -105,22 +126,50 @@ TEST_P(DamagedBlocksTest, ConfinesDamageOfFilterOrIndex) {
   options_.cache_bytes = 8000;
   write_tables(GetParam());
   for (std::uint64_t offset = file_.bytes * 98 / 100; offset < file_.bytes - kMetadataBytes; offset += 2501) {
-    EXPECT_LT(damage_and_repair(offset), kRowCount);
+    EXPECT_LE(damage_and_repair(offset), kRowCount / 2);
   }
 }
 
 TEST_P(DamagedBlocksTest, CompactsTableWithEmptiedBlock) {
   write_tables(GetParam());
   ASSERT_GT(damage_and_repair(file_.bytes / 2), 0);
-  // The deletion makes a full compaction due.
-  write_version(++version_, pack_mutations({{MutationType::clear_range, "", "key/008000"}}));
-  require_success(store_->flush_writes());
-  EXPECT_TRUE(
-      wait_until([&] { return std::ranges::count(store_->list_files(kAllKeys), file_.name, &RowFile::name) == 0; }));
+  compact_table();
   EXPECT_EQ(scan_range(*store_, kAllKeys, version_).rows.size(), kRowCount - 8000);
 }
 
-INSTANTIATE_TEST_SUITE_P(FlushCounts, DamagedBlocksTest, testing::Values(1, 8));
+TEST_F(DamagedBlocksTest, LocatesNoRangeAfterCompactionOfTableWithDamagedFilter) {
+  write_tables(0);
+  flip_bits(file_.bytes * 99 / 100, 1);
+  reopen_store();
+  ASSERT_FALSE(store_->verify_file(file_.name));
+  compact_table();
+  EXPECT_TRUE(store_->locate_damage().value().ranges.empty());
+}
+
+// An empty one would match no key.
+TEST_F(DamagedBlocksTest, NeverEmptiesIndexOfFilterPartitions) {
+  write_tables(0);
+  reopen_store();
+  rocksdb::SstFileReader reader({});
+  ASSERT_TRUE(reader.Open(options_.directory + "/newest" + file_.name).ok());
+  flip_bits(reader.GetTableProperties()->data_size + reader.GetTableProperties()->filter_size - 10, 1);
+  ASSERT_FALSE(store_->verify_file(file_.name));
+  EXPECT_FALSE(store_->locate_damage());
+}
+
+// Known issue: only the tables with local rows have a copy of their tail.
+TEST_F(DamagedBlocksTest, ExpectedFailureConfinesDamageOfFooterWithoutCopy) {
+  write_tables(1);
+  reopen_store();
+  for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory + "/newest")) {
+    if (entry.path().filename().string().starts_with("TAIL-")) fs::remove(entry.path());
+  }
+  flip_bits(file_.bytes - 1, 1);
+  ASSERT_FALSE(store_->verify_file(file_.name));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(store_->locate_damage()), "locate_damage");
+}
+
+INSTANTIATE_TEST_SUITE_P(FlushCounts, DamagedBlocksTest, testing::Values(0, 1, 8));
 
 }  // namespace
 }  // namespace tillerkv

@@ -121,6 +121,32 @@ TEST_F(RangeRepairTest, WaitsForSourceInsteadOfErasingStore) {
   EXPECT_EQ(get_status('a').copied_bytes(), 3 * kRowBytes);
 }
 
+TEST_F(RangeRepairTest, KeepsStoreWhileSlowReadDelaysItsReopening) {
+  get_damage('a') = {{"k100", "k103"}};
+  ASSERT_TRUE(cluster.read_direct('a', request_keys({"k101"})).has_error());
+  bool has_blocked = false;
+  cluster.get_server('a').inject_error = [&](RowStoreOperation operation) {
+    if (operation == RowStoreOperation::read && !std::exchange(has_blocked, true)) block_running_loop(5s);
+    return Result<void>();
+  };
+  // That scrub reads from "a".
+  for (int count = 0; count < 20 && !has_blocked; ++count) scrub_server('b');
+  ASSERT_TRUE(has_blocked);
+  cluster.scheduler.run_for(10s);
+  expect_intact_replicas();
+  EXPECT_EQ(get_status('a').copied_bytes(), 3 * kRowBytes);
+}
+
+TEST_F(RangeRepairTest, ErasesStoreIfDamageOutlastsRepairs) {
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_LT(get_status('a').copied_bytes(), 100 * kRowBytes);
+    get_damage('a') = {{"k100", "k103"}};
+    scrub_server('a');
+  }
+  expect_intact_replicas();
+  EXPECT_GT(get_status('a').copied_bytes(), kRowCount * kRowBytes);
+}
+
 TEST_F(RangeRepairTest, TwoAgreeingReplicasRepairThird) {
   falsify_row('a', "k100", "wrong");
   falsify_row('a', "k300", std::nullopt);
@@ -172,6 +198,34 @@ TEST_F(RangeRepairTest, CatchUpCopiesOnlyChangedRowsAndServesNoVersionOfGap) {
   EXPECT_LT(message_bytes, kRowCount * kRowBytes / 2);
   EXPECT_TRUE(cluster.read_direct('a', request_keys({"k200"}, version)).lacks_version());
 }
+
+// The parameter is the number of flushes and file writes of the target that fail.
+class FileCopyTest : public RangeRepairTest {
+ protected:
+  FileCopyTest()
+      : RangeRepairTest(
+            {.read_thread_count = 1, .version_retention = 2s, .flush_interval = 500ms, .min_copy_file_bytes = 1}) {}
+};
+
+TEST_P(FileCopyTest, CopiesRowsOnceWithHistoryAndLeavesNoStagedFile) {
+  cluster.expire_history();
+  const Version version = cluster.commit_rows(10, "new") - 1;
+  cluster.scheduler.run_for(2s);
+  restart_server('d', [](MemoryRowState& disk) { append_row(disk.staged_files["copy-old"], "k", "v"); });
+  int failure_count = 0;
+  cluster.get_server('d').inject_error = [&](RowStoreOperation operation) -> Result<void> {
+    if (operation != RowStoreOperation::flush || failure_count++ >= GetParam()) return {};
+    return make_error(ErrorCode::out_of_space, "injected");
+  };
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  EXPECT_EQ(cluster.scan_server('d'), kRowCount);
+  EXPECT_FALSE(cluster.read_direct('d', request_keys({"k000"}, version)).has_error());
+  EXPECT_LT(get_status('d').copied_bytes(), (kRowCount + 20) * kRowBytes);
+  EXPECT_TRUE(cluster.get_server('d').disk.staged_files.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(FailureCounts, FileCopyTest, testing::Values(0, 3));
 
 class BackgroundScrubTest : public RangeRepairTest {
  protected:

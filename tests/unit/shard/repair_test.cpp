@@ -1,7 +1,7 @@
 // No replica gives up rows that exist nowhere else.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "protocol/import_jobs.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
@@ -49,6 +49,28 @@ class RepairCluster : public ShardCluster {
     for (const char name : {'b', 'c'}) stop_server(name);
   }
 };
+
+TEST(RepairTest, CompleteLogIsNoSourceForImportedRange) {
+  RepairCluster cluster;
+  cluster.change_shards({{"", "abc"}, {"x", "abc"}, {"y", "abc"}});
+  proto::Topology topology = cluster.log.get_topology();
+  proto::ImportJob& job = *topology.add_imports();
+  job.set_begin("x");
+  job.set_end("y");
+  job.set_shard_totals(encode_shard_totals(std::vector<RowTotals>(1)));
+  job.set_version(cluster.log.get_point().version + 1);
+  job.set_state(proto::ImportJob::PUBLISHED);
+  job.set_publication_index(cluster.log.get_point().index + 1);
+  std::string mutations;
+  append_mutation(mutations, {MutationType::clear_range, "x", "y"});
+  cluster.log.append_record(mutations, topology);
+  cluster.run_commits(1s);
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  cluster.damage_store('a');
+  cluster.run_commits(5s);
+  EXPECT_EQ(decode_error(cluster.get_server('a').status.error()).code, ErrorCode::corruption);
+  EXPECT_FALSE(cluster.is_erased('a'));
+}
 
 TEST(RepairTest, CompleteLogIsNoSourceForMovedShard) {
   RepairCluster cluster;

@@ -1,5 +1,6 @@
 #include "table/rows/rocksdb/damaged_blocks.h"
 
+#include <rocksdb/cache.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
@@ -48,10 +49,14 @@ Result<BlockHandle> parse_block_handle(const Error& error) {
 class TableExaminer {
  public:
   TableExaminer(rocksdb::DB& database, Table table)
-      : table_(std::move(table)), path_(table_.directory + table_.name), reader_(remove_cache(database.GetOptions())) {}
+      : table_(std::move(table)), path_(table_.directory + table_.name), options_(database.GetOptions()) {}
 
   Result<void> open_table() { return convert_status(reader_.Open(path_)); }
-  Result<void> verify_checksums() { return convert_status(reader_.VerifyChecksum()); }
+  // VerifyChecksum omits the filter partitions. An open reads them if it has a cache to put them in.
+  Result<void> verify_checksums() {
+    RETURN_IF_ERROR(convert_status(reader_.VerifyChecksum()));
+    return convert_status(rocksdb::SstFileReader(replace_cache(options_, rocksdb::NewLRUCache(0))).Open(path_));
+  }
 
   // Calls `handle_damage` for the first damaged block of each key range. If that returns true, the block is emptied.
   Result<void> visit_damage(absl::FunctionRef<Result<bool>(const KeyRange&)> handle_damage) {
@@ -78,10 +83,10 @@ class TableExaminer {
   }
 
  private:
-  static rocksdb::Options remove_cache(rocksdb::Options options) {
+  static rocksdb::Options replace_cache(rocksdb::Options options, std::shared_ptr<rocksdb::Cache> cache) {
     auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
-    table.no_block_cache = true;
-    table.block_cache = nullptr;
+    table.no_block_cache = cache == nullptr;
+    table.block_cache = std::move(cache);
     table.cache_index_and_filter_blocks = false;
     options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
     return options;
@@ -147,7 +152,8 @@ class TableExaminer {
 
   const Table table_;
   const std::string path_;
-  rocksdb::SstFileReader reader_;
+  const rocksdb::Options options_;
+  rocksdb::SstFileReader reader_{replace_cache(options_, nullptr)};
   const RocksLayer rows_{[this](rocksdb::ReadOptions& options) { return reader_.NewIterator(options); }};
   std::set<std::uint64_t> emptied_offsets_;
   bool has_remaining_damage_ = false;
@@ -174,14 +180,17 @@ Result<void> verify_table_file(rocksdb::DB& database, const std::string& name) {
 }
 
 Result<FileDamage> locate_damaged_blocks(rocksdb::DB& database, const Error& damage) {
+  if (!damage.message.contains(".sst")) return std::unexpected(damage);
   const std::optional<Table> table = find_named_table(database, damage.message);
-  if (!table) return std::unexpected(damage);
-  std::vector<KeyRange> ranges;
-  RETURN_IF_ERROR(TableExaminer(database, *table).visit_damage([&](const KeyRange& range) {
-    ranges.push_back(range);
+  if (!table) return {};
+  FileDamage location{table->name};
+  const Result<void> result = TableExaminer(database, *table).visit_damage([&](const KeyRange& range) {
+    location.ranges.push_back(range);
     return false;
-  }));
-  return FileDamage{table->name, std::move(ranges)};
+  });
+  if (!find_named_table(database, table->name)) return {};
+  RETURN_IF_ERROR(result);
+  return location;
 }
 
 Result<void> empty_damaged_blocks(rocksdb::DB& database, const FileDamage& damage) {

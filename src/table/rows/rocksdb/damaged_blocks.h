@@ -14,6 +14,7 @@ Result<void> verify_table_file(rocksdb::DB& database, const std::string& name);
 
 // Examines the table that the message of `damage` names, after restoring its tail if that is damaged.
 // Returns ranges that cover the keys of its damaged blocks, or an error if the table has other damage.
+// The result is empty if the table is gone: a compaction succeeds in spite of a damaged filter.
 Result<FileDamage> locate_damaged_blocks(rocksdb::DB& database, const Error& damage);
 // Empties the damaged blocks of the table. Fails at one whose keys are outside the ranges of `damage`.
 Result<void> empty_damaged_blocks(rocksdb::DB& database, const FileDamage& damage);

@@ -61,6 +61,7 @@ class RocksCursor final : public LayerCursor {
     options.iterate_lower_bound = &begin_;
     options.iterate_upper_bound = &end_;
     options.max_skippable_internal_keys = kMaxSkippedEntries;
+    options.fill_cache = !scan.is_bulk;
     start_move();
     iterator_.reset(create_iterator(options));
     read_error_ = take_read_error();

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kFlushPollInterval = 20ms;
 constexpr Duration kProbeRetryDelay = 1s;
+constexpr int kMaxRepetitionCount = 3;
 
 }  // namespace
 
@@ -38,6 +39,13 @@ void DamageRepairer::set_writer(ShardWriter* writer) {
 }
 
 void DamageRepairer::handle_location(Result<FileDamage>& damage) {
+  // The store was reopened meanwhile.
+  if (!damage && damage.error().code == ErrorCode::unavailable) return finish_repair();
+  const bool is_repeated = damage && damage->file_name == damage_.file_name && damage->ranges == damage_.ranges;
+  repetition_count_ = is_repeated ? repetition_count_ + 1 : 0;
+  if (repetition_count_ > kMaxRepetitionCount) {
+    damage = make_error(ErrorCode::corruption, "it has outlasted {} repairs", repetition_count_);
+  }
   if (!damage) {
     LOG_WARNING("the damage of the row store is not confined to key ranges: {}", damage.error().message);
     phase_ = Phase::unconfined;

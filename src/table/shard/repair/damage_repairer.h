@@ -56,6 +56,7 @@ class DamageRepairer {
   ShardWriter* writer_ = nullptr;
   Phase phase_ = Phase::idle;
   FileDamage damage_;
+  int repetition_count_ = 0;  // Of damage_, in consecutive repairs.
   std::vector<KeyRange> unprobed_ranges_;
   std::uint64_t copy_sequence_ = 0;  // Of the write that made the ranges missing.
   std::unique_ptr<Timer> timer_;

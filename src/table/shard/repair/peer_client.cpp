@@ -88,6 +88,9 @@ Result<void> PeerClient::handle_message(const std::string& name, proto::Message&
   Result<proto::CopyReply> reply = std::move(*message.mutable_copy_reply());
   if (reply->has_error()) {
     reply = std::unexpected(decode_error(reply->error()));
+    // A replica that is behind the log delays each refusal.
+    if (reply.error().code == ErrorCode::unavailable)
+      peers_.at(name).avoidance_end_time = loop_.get_time() + kAvoidanceDuration;
   } else if (reply->end() <= request.begin() || reply->end() > request.end() ||
              (request.kind() == proto::CopyRequest::DIGESTS && reply->digests_size() != request.buckets_size())) {
     reply = make_error(ErrorCode::protocol_error, "the reply of {} does not match its request", quote_key(name));

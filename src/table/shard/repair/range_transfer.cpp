@@ -90,10 +90,7 @@ Result<void> RangeTransfer::handle_rows(proto::CopyReply& reply) {
       file_rows_.reserve(kMaxRowBytes + 3 * kReadReplyBytes);
     file_rows_ += reply.rows();
   } else {
-    std::string mutations;
-    append_row_mutations(mutations, reply.rows());
-    RETURN_IF_ERROR(
-        check_write(context_.writer.write_missing_rows({next_key_, reply.end()}, {{base_version_, mutations}})));
+    RETURN_IF_ERROR(write_rows({next_key_, reply.end()}, reply.rows()));
   }
   next_key_ = reply.end();
   row_bytes_ += reply.rows().size();
@@ -108,15 +105,26 @@ Result<void> RangeTransfer::handle_rows(proto::CopyReply& reply) {
     return {};
   }
   const std::string name = fmt::format("{}{:016x}", kCopyFilePrefix, context_.loop.draw_random());
-  context_.worker.post_work(
-      [name, rows = std::move(file_rows_)](RowStore& store) { return store.get_staged_files().write_file(name, rows); },
-      bind_weakly(this, &RangeTransfer::handle_file, name));
+  const auto rows = std::make_shared<const std::string>(std::exchange(file_rows_, {}));
+  context_.worker.post_work([name, rows](RowStore& store) { return store.get_staged_files().write_file(name, *rows); },
+                            bind_weakly(this, &RangeTransfer::handle_file, name, rows));
   return {};
 }
 
-void RangeTransfer::handle_file(const std::string& name, Result<void>& result) {
-  if (result) result = check_base_version();
-  if (result) {
+Result<void> RangeTransfer::write_rows(const KeyRange& range, std::string_view rows) {
+  std::string mutations;
+  append_row_mutations(mutations, rows);
+  return check_write(context_.writer.write_missing_rows(range, {{base_version_, mutations}}));
+}
+
+void RangeTransfer::handle_file(const std::string& name, const std::shared_ptr<const std::string>& rows,
+                                Result<void>& file_result) {
+  Result<void> result = check_base_version();
+  if (result && !file_result) {
+    // Unlike a staged file, a flush reports a full or failing disk to the leader, which then selects another target.
+    result = write_rows(range_, *rows);
+  } else if (result) {
+    count_probe("copy_file_ingested");
     result = context_.writer.ingest_missing_rows(range_, base_version_, name);
     // Only the new file was read, so the store is not known to be damaged.
     if (!result && result.error().code == ErrorCode::corruption) result.error().code = ErrorCode::io_error;

@@ -53,7 +53,8 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   void request_version(std::size_t source_index);
   void handle_version(std::size_t source_index, Result<proto::CopyReply>& reply);
   Result<void> handle_rows(proto::CopyReply& reply);
-  void handle_file(const std::string& name, Result<void>& result);
+  Result<void> write_rows(const KeyRange& range, std::string_view rows);
+  void handle_file(const std::string& name, const std::shared_ptr<const std::string>& rows, Result<void>& file_result);
   Result<void> handle_digests(proto::CopyReply& reply);
   Result<void> handle_difference(proto::CopyReply& reply);
   Result<void> write_difference(const std::string& difference);

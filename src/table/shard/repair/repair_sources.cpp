@@ -95,6 +95,8 @@ void RepairSources::read_log_topologies() {
         logged_ranges_.retain_ranges(topology ? get_assigned_ranges(*topology, directory_.get_identity().name)
                                               : std::vector<KeyRange>());
       }
+      if (const proto::ImportJob* job = record->find_publication())
+        logged_ranges_.remove_range({job->begin(), job->end()});
       logged_index_ = record->get_header().index;
     }
   };

@@ -62,7 +62,8 @@ class RepairSources {
   std::uint64_t required_index_ = 0;
   std::unique_ptr<LogFollower> follower_;
   bool is_log_trimmed_ = false;
-  // The ranges that every topology through logged_index_ assigns to this server. A replay copies all others.
+  // The ranges that every topology through logged_index_ assigns to this server, without the imported ones. A replay
+  // copies all others.
   AvailableRanges logged_ranges_ = AvailableRanges::create_whole();
   std::uint64_t logged_index_ = 0;
   // The cached result of RowStore::can_reopen_files.

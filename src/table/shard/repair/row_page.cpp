@@ -36,7 +36,7 @@ Result<RowPage> read_page(RowStore& store, const KeyRange& range, Version versio
   scan.set_end(range.end);
   scan.set_limit(row_limit);
   proto::ReadReply reply;
-  RETURN_IF_ERROR(store.read_rows(request, version, reply));
+  RETURN_IF_ERROR(store.read_bulk_rows(request, version, reply));
   proto::RangeReply& result = *reply.mutable_ranges(0);
   RowPage page{range, std::move(*result.mutable_rows())};
   if (result.has_resume_key()) {

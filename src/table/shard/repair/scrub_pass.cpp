@@ -14,10 +14,11 @@ constexpr Duration kRepairPollInterval = 100ms;
 constexpr Duration kRepairTimeout = 30s;
 constexpr int kMaxStepFailureCount = 8;
 
-bool has_unrepaired_range(const ShardLayout& layout, const std::string& server_name) {
-  return layout.topology &&
-         std::ranges::any_of(get_assigned_ranges(*layout.topology, server_name),
-                             [&](const KeyRange& range) { return layout.distrusted.overlaps_range(range); });
+bool has_missing_range(const ShardLayout& layout, const std::string& server_name) {
+  return !layout.topology ||
+         std::ranges::any_of(get_assigned_ranges(*layout.topology, server_name), [&](const KeyRange& range) {
+           return !layout.available.find_range(range.begin, range.end);
+         });
 }
 
 }  // namespace
@@ -54,7 +55,7 @@ bool ScrubPass::wait_for_repairs() {
   const ShardViewPtr view = state.view.get_value();
   const Instant now = context_.loop.get_time();
   if (now < state.copy_resume_time.load()) repair_deadline_ = now + kRepairTimeout;
-  if (!view->store || view->store->get_damage() || has_unrepaired_range(view->layout, context_.server_name)) {
+  if (!view->store || view->store->get_damage() || has_missing_range(view->layout, context_.server_name)) {
     if (now < repair_deadline_) return false;
     encode_error(state.store_error.get_value().value_or(
                      format_error(ErrorCode::unavailable, "no other replica supplies the rows of a repaired range")),
