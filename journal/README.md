@@ -23,6 +23,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Cached sessions: the client's pipeline and the leader's checks](cached-sessions.md)
 - [A caller's mistakes](caller-mistakes.md)
 - [Copying a range to a shard replica](checkpoints.md)
+- [Repairing only what was lost](range-repair.md)
 - [Failover with one client ID for each actor](client-cache.md)
 - [How a client call ends](client-call-ends.md)
 - [Client IDs and retries in the client library](client-ids.md)
@@ -70,6 +71,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Owner leases](owner-leases.md)
 - [One detector for every choice of a peer](peer-selection.md)
 - [Open snapshots and read memory](pins.md)
+- [A GC watermark in the log](gc-watermark.md)
 - [Server reports off the commit thread](placement-thread.md)
 - [A popular actor keeps its reservation for its backlog](popular-actors.md)
 - [Which servers must return after a power loss](power-loss-recovery.md)

@@ -1,5 +1,7 @@
 # Copying a range to a shard replica
 
+[range-repair.md](range-repair.md) replaces the parts about copies.
+
 ## Problem
 
 A shard replica lacks rows in four cases: its disk was wiped or is damaged, the log was trimmed past its position, a

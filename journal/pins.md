@@ -1,5 +1,7 @@
 # Open snapshots and read memory
 
+[gc-watermark.md](gc-watermark.md) replaces the parts about copies.
+
 All figures are single runs on one 32-core machine that other builds and tests kept busy, so only large differences count.
 "Before" is 05028c2. The figures marked *reported* come from the fault reports and were not measured again.
 
