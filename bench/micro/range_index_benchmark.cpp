@@ -5,7 +5,7 @@
 #include <array>
 #include <random>
 
-#include "table/shard/range_index.h"
+#include "common/range_index.h"
 
 namespace tillerkv {
 namespace {

@@ -96,6 +96,7 @@ std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<Ses
   prefetch_bytes(&*session->entry, sizeof(SessionRegistry::Entry));
   const auto call = std::make_shared<PipelineCall>();
   call->run.deadline = core.compute_deadline(timeout);
+  call->run.start_time = core.compute_deadline({});
   auto attempt =
       std::make_shared<TransactionState>(session->core, session, BeginOptions{.allow_stale = true}, call->run);
   attempt->call_ = call;

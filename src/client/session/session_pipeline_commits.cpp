@@ -123,7 +123,9 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
     attempt.commit_id_ = {entry_->client_id, request.sequence()};
   }
   if (shared_token_ != 0) share_reservation(*call, request);
-  call->run.encode_reservation(request);
+  const Instant now = core_.get_loop().get_time();
+  encode_call_timeout(request, call->run.deadline - now);
+  call->run.encode_reservation(request, now);
   // The decision of this commit ends or renews the reservation.
   call->run.is_reserved = false;
   move_call(*call, Stage::submitted);

@@ -9,10 +9,10 @@ constexpr std::uint32_t kMaxBackoffRejections = 5;
 constexpr Duration kBaseBackoff = 500us;
 constexpr std::uint32_t kMaxBackoffDoublings = 8;
 constexpr std::uint32_t kRejectionsBeforeReservation = 2;
-// The leader reserves a range for at most 2 s, in which the rejection must arrive and the next attempt must end.
-constexpr Duration kMaxReservedAttemptDuration = 1800ms;
-// The reservation for an attempt up to this duration exceeds it by at most kReservationMargin.
-constexpr Duration kMaxShortAttemptDuration = 400ms;
+// A reservation allows the next attempt to take twice as long as the last, but at most this much longer.
+constexpr Duration kMaxAttemptGrowth = 400ms;
+constexpr Duration kMaxRunAge = 1h;
+constexpr Duration kReleaseTimeout = 400ms;
 
 }  // namespace
 
@@ -20,22 +20,24 @@ void release_reservation(ClientCore& core, std::uint64_t token) {
   proto::Message message;
   message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
   message.mutable_commit_request()->set_reservation_token(token);
-  core.get_dispatcher().submit_request(std::move(message), core.compute_deadline(kMaxShortAttemptDuration),
-                                       [](Response&) {});
+  core.get_dispatcher().submit_request(std::move(message), core.compute_deadline(kReleaseTimeout), [](Response&) {});
 }
 
 void RunProgress::plan_reservation(EventLoop& loop) {
   if (rejection_count < kRejectionsBeforeReservation) return;
   attempt_duration = loop.get_time() - attempt_start_time;
   if (reservation_token == 0) reservation_token = loop.draw_random();
-  reservation_duration =
-      attempt_duration <= kMaxReservedAttemptDuration ? 2 * attempt_duration + kReservationMargin : Duration::zero();
-  if (attempt_duration <= kMaxShortAttemptDuration) {
-    reservation_duration = std::min(reservation_duration, kMaxShortAttemptDuration + kReservationMargin);
-  }
+  reservation_duration = attempt_duration + std::min(attempt_duration, kMaxAttemptGrowth) + kReservationMargin;
 }
 
-void RunProgress::encode_reservation(proto::CommitRequest& request) const {
+void encode_call_timeout(proto::CommitRequest& request, Duration timeout) {
+  if (timeout < kMaxCommitHold) request.set_call_timeout_ms(to_milliseconds(std::max<Duration>(timeout, 1ms)));
+}
+
+void RunProgress::encode_reservation(proto::CommitRequest& request, Instant now) const {
+  if (rejection_count > 0 || ticket.number != 0 || reservation_token != 0) {
+    request.set_run_age_us(std::clamp(now - start_time, Duration::zero(), kMaxRunAge) / 1us);
+  }
   if (reservation_duration == Duration::zero() && !is_reserved) return;
   request.set_reservation_token(reservation_token);
   request.set_reservation_ms(to_milliseconds(reservation_duration));

@@ -10,7 +10,7 @@ namespace tillerkv::client {
 struct RunProgress {
   // Decides whether the commit that is about to be submitted requests a reservation.
   void plan_reservation(EventLoop& loop);
-  void encode_reservation(proto::CommitRequest& request) const;
+  void encode_reservation(proto::CommitRequest& request, Instant now) const;
   // Call on the loop after a rejection. Gives up the reservation if the next attempt would end after the deadline.
   void release_late_reservation(ClientCore& core);
   // Counts a rejection with `code`, and returns the delay before the next attempt.
@@ -21,6 +21,7 @@ struct RunProgress {
   void release_turn(const std::shared_ptr<ClientCore>& core);
 
   Instant deadline;
+  Instant start_time{};
   std::uint32_t rejection_count = 0;
   // A leader confirmed the attempt's snapshot during this run, so that its reads need no validation.
   bool is_snapshot_confirmed = false;
@@ -33,6 +34,8 @@ struct RunProgress {
   bool is_reserved = false;
 };
 
+// `timeout` is the time that remains of the call.
+void encode_call_timeout(proto::CommitRequest& request, Duration timeout);
 // Call on the loop. Tells the leader that no attempt will use the reservation of `token`.
 void release_reservation(ClientCore& core, std::uint64_t token);
 

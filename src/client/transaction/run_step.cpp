@@ -17,7 +17,7 @@ Error make_timeout_error() {
 
 std::shared_ptr<TransactionState> RunStep::begin_run(std::shared_ptr<ClientCore> core,
                                                      std::shared_ptr<SessionState> session, Timeout timeout) {
-  RunProgress run{.deadline = core->compute_deadline(timeout)};
+  RunProgress run{.deadline = core->compute_deadline(timeout), .start_time = core->compute_deadline({})};
   auto attempt = std::make_shared<TransactionState>(std::move(core), std::move(session),
                                                     BeginOptions{.allow_stale = true}, std::move(run));
   attempt->run_call_ = std::make_shared<RunCall>();

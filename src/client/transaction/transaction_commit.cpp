@@ -196,7 +196,9 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   request.set_sequence(id.sequence);
   if (session_) request.set_generation(session_->entry->generation);
   request.set_snapshot_version(get_snapshot_version());
-  if (run_) run_->encode_reservation(request);
+  const Instant now = core_->get_loop().get_time();
+  encode_call_timeout(request, deadline - now);
+  if (run_) run_->encode_reservation(request, now);
   if (!annotation_.empty()) request.set_annotation(annotation_);
   // The response returns both lists.
   request.mutable_reads()->swap(read_ranges_.get_packed());

@@ -32,6 +32,8 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .session_token = request.session_token(),
                    .reservation_token = request.reservation_token(),
                    .reservation_ms = request.reservation_ms(),
+                   .run_age_us = request.run_age_us(),
+                   .call_timeout_ms = request.call_timeout_ms(),
                    .keeps_reservation = request.keeps_reservation(),
                    .timeout_ms = request.timeout_ms(),
                    .kind = request.kind(),

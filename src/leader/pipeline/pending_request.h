@@ -33,6 +33,8 @@ struct RequestView {
   std::uint64_t session_token = 0;
   std::uint64_t reservation_token = 0;
   std::uint32_t reservation_ms = 0;
+  std::uint32_t run_age_us = 0;
+  std::uint32_t call_timeout_ms = 0;
   bool keeps_reservation = false;
   std::uint32_t timeout_ms = 0;
   proto::CommitRequest::Kind kind = proto::CommitRequest::COMMIT;
@@ -72,6 +74,7 @@ struct PendingRequest {
   Instant arrival_time{};                   // Set only on the requests that are timed.
   Instant hold_deadline{};                  // Set when a reservation first holds the request.
   Instant decision_deadline{};              // Set with it. The reply to a later decision may miss timeout_ms.
+  Instant run_start_time{};                 // Set with it.
   std::size_t held_key_hash = 0;            // Of the first key of the reservation that last held the request.
   bool has_bypassed_reservation = false;
   bool is_storage_shared = false;

@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
+#include "common/range_index.h"
 #include "runtime/event_loop.h"
-#include "table/shard/range_index.h"
 #include "table/shard/write_history.h"
 
 namespace tillerkv {

@@ -1,4 +1,4 @@
-#include "table/shard/range_index.h"
+#include "common/range_index.h"
 
 #include <gmock/gmock.h>
 

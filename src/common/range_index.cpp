@@ -1,7 +1,8 @@
-#include "table/shard/range_index.h"
+#include "common/range_index.h"
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <bitset>
 #include <limits>
 #include <span>
@@ -9,7 +10,6 @@
 
 #include "common/cache_line.h"
 #include "common/logging.h"
-#include "table/rows/key_prefix.h"
 
 namespace tillerkv {
 
@@ -130,7 +130,9 @@ class RangeIndex::Node {
   std::uint64_t compute_word(std::string_view key) const {
     const int order = key.substr(0, prefix_.size()).compare(prefix_);
     if (order != 0) return order < 0 ? 0 : std::numeric_limits<std::uint64_t>::max();
-    return load_key_words<1>(key.substr(prefix_.size()))[0];
+    std::uint64_t word = 0;
+    key.copy(reinterpret_cast<char*>(&word), sizeof(word), prefix_.size());
+    return std::byteswap(word);
   }
 
   // Counts the entries whose begin word is below `word`, or equal to it while `precedes(first range)` holds.
@@ -197,7 +199,8 @@ class RangeIndex::Node {
   void compute_all_words() {
     for (const Entry& entry : std::span(entries_).first(count_)) prefetch_bytes(entry.first, sizeof(KeyRange));
     const std::string& lowest = entries_[0].first->bounds.begin;
-    prefix_ = lowest.substr(0, get_common_prefix_size(lowest, entries_[count_ - 1].first->bounds.begin));
+    prefix_.assign(lowest.begin(),
+                   std::ranges::mismatch(lowest, std::as_const(entries_[count_ - 1].first->bounds.begin)).in1);
     for (int index = 0; index < count_; ++index) compute_entry_words(index);
     update_highest_indexes(0);
   }
