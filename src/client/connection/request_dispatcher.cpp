@@ -26,6 +26,16 @@ constexpr std::uint32_t kMaxResendDoublings = 7;
 constexpr Duration kDelayScanInterval = 25ms;
 constexpr Duration kDelayScanIntervalPerRequest = 2us;
 
+// The leader would otherwise hold a resent copy, and grant it a reservation, after its call has ended.
+void advance_call_times(proto::CommitRequest& commit, Duration elapsed) {
+  if (commit.run_age_us() != 0) {
+    commit.set_run_age_us(std::min<std::int64_t>(commit.run_age_us() + elapsed / 1us, UINT32_MAX));
+  }
+  if (commit.call_timeout_ms() != 0) {
+    commit.set_call_timeout_ms(std::max<std::int64_t>(commit.call_timeout_ms() - elapsed / 1ms, 1));
+  }
+}
+
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>& owner, DelayQueue& delays,
@@ -144,6 +154,10 @@ void RequestDispatcher::send_queued_requests() {
 void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
   const Instant now = loop_.get_time();
   if (now >= request.deadline) return;
+  // A refusal can no longer decide this commit, so its node waits for the leader, which may be holding it.
+  if (request.may_have_committed && request.message.has_commit_request() && now >= request.node_deadline) {
+    request.node_deadline = now + (request.deadline - now) * 7 / 8;
+  }
   const Duration hold = std::max<Duration>(request.node_deadline - now, 1ms);
   if (request.message.has_read_request()) {
     proto::ReadRequest& read = *request.message.mutable_read_request();
@@ -154,6 +168,7 @@ void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
     proto::CommitRequest& commit = *request.message.mutable_commit_request();
     commit.set_id(id);
     if (request.may_have_committed) commit.set_is_repeated(true);
+    if (request.send_count > 0) advance_call_times(commit, now - request.send_time);
     commit.set_timeout_ms(to_milliseconds(std::min(hold, kMaxCommitHold)));
   }
   if (request.send_count++ > 0) ++counters_.resend_count;

@@ -73,9 +73,8 @@ struct PendingRequest {
   std::shared_ptr<ReadChecks> read_checks;  // One for each group. Set by ReadCheckQueue.
   Instant arrival_time{};                   // Set only on the requests that are timed.
   Instant hold_deadline{};                  // Set when a reservation first holds the request.
-  Instant decision_deadline{};              // Set with it. The reply to a later decision may miss timeout_ms.
+  Instant decision_deadline{};              // Set with it. When the call times out, if it has call_timeout_ms.
   Instant run_start_time{};                 // Set with it.
-  std::size_t held_key_hash = 0;            // Of the first key of the reservation that last held the request.
   bool has_bypassed_reservation = false;
   bool is_storage_shared = false;
 

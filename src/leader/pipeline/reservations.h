@@ -1,48 +1,39 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "common/keys.h"
+#include "common/range_index.h"
 #include "leader/pipeline/pending_request.h"
-#include "protocol/operations.h"
 
 namespace tillerkv {
 
-// Prevents starvation. When a commit that requests a reservation conflicts, later commits that write to the conflicting
-// range are held until its next attempt is decided. A held commit also holds its session's later commits, which would
-// otherwise land first and abort it. A commit is only delayed, as a network could delay it, so reservations cannot
-// affect safety. They are lost with the lease. Three rules share a range (see journal/hot-keys.md):
-// - A commit is held until its hold deadline at most, and is then decided without getting a reservation.
-// - The token that has waited longest reserves next. It keeps its queue position from one attempt to the next.
-// - However a reservation ends, a cooldown follows, which holds only the requests of functions that are about as slow.
-//   A Database sends its contended calls one at a time, so otherwise only one would pass between two reservations.
+// Prevents starvation by wound-wait. A commit that requests a reservation and conflicts reserves its reads until its
+// next attempt is decided. Runs are ordered by their start times: a commit is held while an older run reserves a key
+// that it writes, and it ends the reservations that it overwrites. It is never held beyond its own deadline.
+//
+// A held commit also holds its session's later commits, which would otherwise land first and abort it. A commit is only
+// delayed, as a network could delay it, so reservations cannot affect safety. They are lost with the lease.
+// See journal/hot-keys.md.
 class Reservations {
  public:
-  static constexpr Duration kMaxDuration = 2s;
-  // A longer reservation also releases a commit in time for its timeout.
-  static constexpr Duration kMaxShortDuration = 500ms;
+  // Of a reservation, and of the hold of one request. Below kMaxCommitHold.
+  static constexpr Duration kMaxDuration = 8s;
+  // Of the hold of a commit that waits only for an earlier one of its session.
+  static constexpr Duration kMaxSuccessorHoldDuration = 2s;
   // A session that has further calls waiting keeps its reservation for this long after the first commit.
   static constexpr Duration kMaxKeptDuration = 15ms;
-  static constexpr Duration kMaxHoldDuration = 2s;  // A renewal restarts it.
-  // Replaces it for a reservation request of a slow function, unless its session has another held commit.
-  // Once released, such a commit usually conflicts, and its function runs again. Below kMaxCommitHold.
-  static constexpr Duration kMaxSlowHoldDuration = 8s;
-  static constexpr std::size_t kMaxReservationCount = 64;
-  // Each further conflict of a reservation's owner adds a range and renews the reservation. The first of them
-  // also adds the owner's other reads, so that the number of its attempts does not grow with that of its busy keys.
-  static constexpr std::size_t kMaxRangesPerReservation = 4;
-  // A cooldown holds slow functions, and those that take at least half as long as its reservation did.
-  static constexpr Duration kMinSlowDuration = 100ms;
-  static constexpr int kCooldownDivisor = 4;
-  // Below the default credits of one of 40 nodes, so that held commits do not block unrelated ones.
-  static constexpr std::size_t kMaxHeldCount = 256;
-  static constexpr std::size_t kMaxHeldBytes = std::size_t{1} << 20;
-  // Beyond it, the oldest position is dropped. A client does not report that a waiting token is abandoned.
-  static constexpr std::size_t kMaxPositionCount = 1024;
+  // An eighth of the default credits, so that held commits do not block unrelated ones. Further commits pass.
+  static constexpr std::size_t kMaxHeldCount = 2048;
+  static constexpr std::size_t kMaxHeldBytes = std::size_t{8} << 20;
+  // Each conflict reserves the conflicting range and this many reads, which takes about 1 ms.
+  static constexpr std::size_t kMaxReadCount = 1024;
+  static constexpr std::size_t kMaxReservedBytes = std::size_t{32} << 20;
 
   // Released requests are inserted at the front of `queue`.
   explicit Reservations(std::deque<PendingRequest>& queue) : queue_(queue) {}
@@ -63,49 +54,57 @@ class Reservations {
 
  private:
   using Token = std::uint64_t;
-  struct Reservation {
-    Instant start_time;
-    Instant expiry_time;
-    bool is_short = false;  // See kMaxShortDuration.
-    KeyRange first_range;
-    bool is_cooldown = false;         // It then has no owner, and is absent from the indexes of the reserved ranges.
-    Duration min_attempt_duration{};  // Of the functions whose reservation requests a cooldown holds.
-    // The end of the cooldown during which it was granted. Its own cooldown must not prolong that one.
-    Instant max_cooldown_time = Instant::max();
-    Instant release_time = Instant::max();  // The earliest hold deadline of held_requests.
-    std::size_t range_count = 0;
-    std::string owner_session;  // Its client ID; empty outside a session.
-    std::vector<PendingRequest> held_requests;
+  using Priority = std::pair<Instant, Token>;  // The lowest goes first.
+  struct Reservation;
 
-    void set_hold_deadline(PendingRequest& pending, Instant now, Duration max_duration) const;
+  struct ReservedRange : IndexedRange {
+    Reservation* reservation = nullptr;
+    bool is_scan = false;
   };
 
-  // Returns the token of a reservation that `request` competes with, or 0. An owner competes with none.
-  Token find_blocking_token(const RequestView& request) const;
-  Token find_overlapping_token(const Mutation& mutation) const;
-  Token find_cooldown_token(const RequestView& request) const;
-  bool is_owner_session(const RequestView& request) const;
-  bool try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now);
-  void reserve_reads(const RequestView& request);
+  struct Reservation {
+    Token token = 0;
+    Priority priority;
+    Instant grant_time;
+    Instant expiry_time;
+    Instant release_time = Instant::max();  // The earliest hold deadline of held_requests.
+    Instant timer_time;                     // Its key in timers_.
+    std::string owner_session;              // Its client ID; empty outside a session.
+    std::list<ReservedRange> conflict_ranges;
+    std::list<ReservedRange> read_ranges;  // Of the last attempt.
+    std::vector<PendingRequest> held_requests;
+  };
+
+  // Returns the reservations that `request` competes with, possibly repeated. They include its own.
+  const std::vector<Reservation*>& find_competitors(const RequestView& request);
+  // Returns one of `competitors` that a request of `priority` must wait for, or null.
+  Reservation* find_blocker(const std::vector<Reservation*>& competitors, const RequestView& request,
+                            const Priority& priority) const;
+  Priority get_priority(const PendingRequest& pending, Instant now) const;
+  bool try_reserve_reads(const PendingRequest& pending, const proto::KeyRange& conflict_range, Instant now);
+  void add_range(Reservation& reservation, std::list<ReservedRange>& ranges, KeyRange bounds);
+  void remove_ranges(std::list<ReservedRange>& ranges);
   bool has_capacity(const PendingRequest& pending) const;
-  void hold_request(PendingRequest& pending, Token token);
-  // Returns the requests that `token` holds to the queue, in the order of their positions.
-  void release_requests(Token token);
+  void hold_request(PendingRequest& pending, Reservation& reservation);
+  void update_timer(Reservation& reservation);
+  // Returns the held requests to the queue.
+  void release_requests(Reservation& reservation);
   void end_reservation(Token token, Instant now);
 
   std::deque<PendingRequest>& queue_;
   std::map<Token, Reservation> reservations_;
-  // Indexes of the reserved ranges: those of one key, and all others.
-  std::multimap<std::string, Token, std::less<>> reserved_keys_;
-  std::vector<std::pair<KeyRange, Token>> reserved_ranges_;
+  RangeIndex index_;
+  std::set<std::pair<Instant, Token>> timers_;
+  std::set<std::pair<std::string_view, Priority>> owner_sessions_;
   // The reservation that holds a session's commits, by client ID.
-  std::map<std::string, Token, std::less<>> held_sessions_;
-  // Of the tokens that have been held, until they commit or have used a reservation. Ascending from 1.
-  std::map<Token, std::uint64_t> positions_;
-  std::uint64_t last_position_ = 0;
+  std::map<std::string, Reservation*, std::less<>> held_sessions_;
+  std::vector<IndexedRange*> matches_;
+  std::vector<Reservation*> competitors_;
   Version next_version_ = 0;
   std::size_t held_count_ = 0;
   std::size_t held_bytes_ = 0;
+  std::size_t reserved_bytes_ = 0;
+  std::uint64_t range_count_ = 0;
   std::uint64_t grant_count_ = 0;
 };
 

@@ -43,19 +43,24 @@ TEST_F(HotKeyLoadTest, ShortReservationHoldsCallWithShortTimeout) {
   EXPECT_EQ(results[1].failure_count, 0);
 }
 
-// Expected to fail: a reservation of up to 500 ms holds a commit whatever its timeout.
-TEST_F(HotKeyLoadTest, ExpectedFailureTimeoutBelowShortReservationFailsNoCall) {
+TEST_F(HotKeyLoadTest, TimeoutBelowShortReservationFailsNoCall) {
   const auto results =
       run_load({{.client_count = 2, .timeout = 200ms, .call_interval = 50ms}, {.function_duration = 300ms}}, 5s);
   EXPECT_EQ(results[1].failure_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[0].failure_count, 0), "failure_count");
+  EXPECT_EQ(results[0].failure_count, 0);
 }
 
 // Expected to fail: each writer is released before its timeout, which ends the reservation.
-TEST_F(HotKeyLoadTest, ExpectedFailureFunctionThatOutlastsTimeoutOfWritersCommits) {
-  const auto results = run_load({kShortTimeoutClients, {.function_duration = 800ms, .timeout = 10s}}, 15s);
+TEST_F(HotKeyLoadTest, ExpectedFailureFunctionSlowerThanTimeoutOfWritersCommits) {
+  const auto results = run_load({kShortTimeoutClients, {.function_duration = 1200ms, .timeout = 10s}}, 15s);
   EXPECT_EQ(results[0].failure_count, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[1].failure_count, 0), "failure_count");
+}
+
+TEST_F(HotKeyLoadTest, FunctionNearTimeoutOfWritersCommits) {
+  const auto results = run_load({kShortTimeoutClients, {.function_duration = 800ms, .timeout = 10s}}, 15s);
+  EXPECT_EQ(results[0].failure_count, 0);
+  EXPECT_EQ(results[1].failure_count, 0);
 }
 
 TEST_F(HotKeyLoadTest, ManySlowClientsBesideFasterClientsHaveBoundedLatency) {
@@ -75,17 +80,15 @@ TEST_F(HotKeyLoadTest, RunOnTwoSeparatelyContendedKeys) {
   for (const GroupResult& result : results) EXPECT_EQ(result.failure_count, 0);
 }
 
-// Expected to fail: many overtaken requests pass a younger owner at once, and conflict with each other.
-TEST_F(HotKeyLoadTest, ExpectedFailureManyRunsOnSeparatelyContendedKeys) {
+TEST_F(HotKeyLoadTest, ManyRunsOnSeparatelyContendedKeys) {
   const auto results = run_load({{.client_count = 30, .function_duration = 150ms, .key_count = 2},
                                  {.client_count = 4, .function_duration = 30ms},
                                  {.client_count = 4, .function_duration = 30ms, .first_key_index = 1}},
                                 70s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[0].failure_count, 0), "failure_count");
+  EXPECT_EQ(results[0].failure_count, 0);
 }
 
-// Expected to fail: the timeout of a session's later commit releases the earlier one, which then misses its turn.
-TEST_F(HotKeyLoadTest, ExpectedFailureSlowRunBeforeSessionWriteWithShortTimeout) {
+TEST_F(HotKeyLoadTest, SlowRunBeforeSessionWriteWithShortTimeout) {
   const auto results = run_load(
       {{.client_count = 2, .function_duration = 5ms},
        {.client_count = 5, .function_duration = 1s},
@@ -93,7 +96,7 @@ TEST_F(HotKeyLoadTest, ExpectedFailureSlowRunBeforeSessionWriteWithShortTimeout)
        {.timeout = 500ms, .call_interval = 50ms, .access = ClientGroup::Access::none, .shares_previous_client = true}},
       60s);
   EXPECT_EQ(results[3].failure_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[2].failure_count, 0), "failure_count");
+  EXPECT_EQ(results[2].failure_count, 0);
 }
 
 // Expected to fail: the writers have used most of their timeout in their client's queue, and so end each reservation.

@@ -290,21 +290,19 @@ TEST_F(HotKeyTest, ScanFromCursorCommitsAgainstAppends) {
   stop_fast_clients();
 }
 
-// Expected to fail: only the first 256 reads are reserved together.
-TEST_F(HotKeyTest, ExpectedFailureFunctionWithBusyRowsBeyondReservedReadsCommits) {
+TEST_F(HotKeyTest, FunctionWithBusyRowsAfterManyIdleRowsCommits) {
   ReadSet reads;
   for (int index = 0; index < 256; ++index) reads.add_key(fmt::format("idle/{:03}", index));
   const bool is_committed = run_against_busy_rows(reads, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+  EXPECT_TRUE(is_committed);
 }
 
-// Expected to fail: a function that takes over 1.8 s reserves nothing.
-TEST_F(HotKeyTest, ExpectedFailureFunctionThatOutlastsReservationCommitsAgainstFastClients) {
+TEST_F(HotKeyTest, FunctionOfTwoSecondsCommitsAgainstFastClients) {
   start_fast_clients();
   const auto is_done = [](int count) { return count == 1; };
   const bool is_committed = wait_for(repeat_increments(connect_client(get_follower()), 2s, is_done, 10s)).has_value();
   stop_fast_clients();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+  EXPECT_TRUE(is_committed);
 }
 
 // Expected to fail: the attempts of a caller's own retry loop share no reservation token.

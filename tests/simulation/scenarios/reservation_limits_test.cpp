@@ -1,6 +1,4 @@
-// A `run` whose reservation exceeds a limit of the leader.
-#include <gtest/gtest-spi.h>
-
+// Reservations that hold many or large commits, and many reservations at once.
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -59,25 +57,22 @@ class ReservationLimitsTest : public Scenario {
   bool are_writers_stopped_ = false;
 };
 
-// Expected to fail: the commit that exceeds Reservations::kMaxHeldCount ends the reservation.
-TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsBeyondHeldCommitCount) {
+TEST_F(ReservationLimitsTest, RunCommitsAgainstManyWriters) {
   EXPECT_EQ(count_starved_runs(1, 250), 0);
   const int starved_count = count_starved_runs(1, 300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");
+  EXPECT_EQ(starved_count, 0);
 }
 
-// Expected to fail: the commit that exceeds Reservations::kMaxHeldBytes ends the reservation.
-TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsBeyondHeldCommitBytes) {
+TEST_F(ReservationLimitsTest, RunCommitsAgainstLargeWrites) {
   EXPECT_EQ(count_starved_runs(1, 2, 400'000), 0);
   const int starved_count = count_starved_runs(1, 3, 400'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");
+  EXPECT_EQ(starved_count, 0);
 }
 
-// Expected to fail: requests beyond Reservations::kMaxReservationCount are refused, and not queued.
-TEST_F(ReservationLimitsTest, ExpectedFailureRunsCommitBeyondReservationCount) {
+TEST_F(ReservationLimitsTest, RunsCommitOnManyKeysAtOnce) {
   EXPECT_EQ(count_starved_runs(60, 1), 0);
   const int starved_count = count_starved_runs(600, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");
+  EXPECT_EQ(starved_count, 0);
 }
 
 }  // namespace

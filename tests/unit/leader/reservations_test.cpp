@@ -34,7 +34,7 @@ class ReservationsTest : public testing::Test {
 
   bool try_hold_commit(const Mutation& mutation, std::uint64_t token = 0, std::uint64_t id = 0) {
     PendingRequest pending = make_commit(mutation, token, id);
-    return reservations_.try_hold_request(pending, now_);
+    return reservations_.try_hold_request(pending, now_ += 1us);
   }
 
   const KeyRange hot_range_{"hot", get_successor_key("hot")};
@@ -44,7 +44,7 @@ class ReservationsTest : public testing::Test {
   Reservations reservations_{queue_};
 };
 
-TEST_F(ReservationsTest, HoldsOnlyOverlappingWritesOfNonOwners) {
+TEST_F(ReservationsTest, HoldsOnlyOverlappingWritesOfYoungerRuns) {
   ASSERT_TRUE(report_conflict(1, hot_range_));
   ASSERT_TRUE(report_conflict(2, {"m", "p"}));
   EXPECT_TRUE(try_hold_commit(hot_write_));
@@ -55,7 +55,8 @@ TEST_F(ReservationsTest, HoldsOnlyOverlappingWritesOfNonOwners) {
   EXPECT_FALSE(try_hold_commit({MutationType::set, "p", ""}));
   EXPECT_FALSE(try_hold_commit({MutationType::clear_range, "a", "hot"}));
   EXPECT_FALSE(try_hold_commit({MutationType::clear_range, "i", "m"}));
-  EXPECT_FALSE(try_hold_commit(hot_write_, 2));
+  EXPECT_TRUE(try_hold_commit(hot_write_, 2));
+  EXPECT_FALSE(try_hold_commit({MutationType::set, "m", ""}, 1));
 }
 
 TEST_F(ReservationsTest, HoldsLargeCommitWhoseLastWriteOverlaps) {
@@ -66,43 +67,52 @@ TEST_F(ReservationsTest, HoldsLargeCommitWhoseLastWriteOverlaps) {
       append_mutation(*request.mutable_mutations(), {MutationType::set, "a", ""});
     append_mutation(*request.mutable_mutations(), {MutationType::set, last_key, ""});
     PendingRequest pending = RequestPacker().pack_request(request, {});
-    EXPECT_EQ(reservations_.try_hold_request(pending, now_), last_key != "z") << last_key;
+    EXPECT_EQ(reservations_.try_hold_request(pending, now_ + 1us), last_key != "z") << last_key;
   }
 }
 
-TEST_F(ReservationsTest, ReleasesRequestsWithoutTokenFirstThenInArrivalOrder) {
+TEST_F(ReservationsTest, OlderOwnerPassesAndEndsTheReservation) {
+  ASSERT_TRUE(report_conflict(2, {"m", "p"}));
+  now_ += 1ms;
+  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_));
+  PendingRequest pending = make_commit(hot_write_, 2);
+  ASSERT_FALSE(reservations_.try_hold_request(pending, now_));
+  report_commit(pending);
+  EXPECT_EQ(queue_.size(), 1);
+  EXPECT_FALSE(try_hold_commit(hot_write_));
+}
+
+TEST_F(ReservationsTest, ReleasesRequestsWithoutTokenFirstThenByAge) {
   ASSERT_TRUE(report_conflict(1, hot_range_));
-  ASSERT_TRUE(try_hold_commit(hot_write_, 9, 1) && try_hold_commit(hot_write_, 0, 2) &&
-              try_hold_commit(hot_write_, 8, 3));
+  now_ += 1s;
+  PendingRequest older = make_commit(hot_write_, 9, 3);
+  older.request.run_age_us = 500'000;
+  ASSERT_TRUE(try_hold_commit(hot_write_, 8, 1) && try_hold_commit(hot_write_, 0, 2) &&
+              reservations_.try_hold_request(older, now_));
   report_commit(make_commit(hot_write_, 1));
   std::vector<std::uint64_t> ids;
   ids.reserve(queue_.size());
   for (const PendingRequest& pending : queue_) ids.push_back(pending.request.id);
-  EXPECT_THAT(ids, ElementsAre(2, 1, 3));
-  EXPECT_TRUE(reservations_.is_empty());
+  EXPECT_THAT(ids, ElementsAre(2, 3, 1));
 }
 
 TEST_F(ReservationsTest, ExpiresAtMaximumDuration) {
+  const Instant expiry_time = now_ + Reservations::kMaxDuration;
   ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_));
-  EXPECT_EQ(reservations_.expire_reservations(now_), now_ + Reservations::kMaxDuration);
+  EXPECT_EQ(reservations_.expire_reservations(now_), expiry_time);
   EXPECT_TRUE(queue_.empty());
-  now_ += Reservations::kMaxDuration;
-  const Instant cooldown_end_time = now_ + Reservations::kMaxDuration / Reservations::kCooldownDivisor;
-  EXPECT_EQ(reservations_.expire_reservations(now_), cooldown_end_time);
+  reservations_.expire_reservations(expiry_time);
   EXPECT_EQ(queue_.size(), 1);
-  EXPECT_EQ(reservations_.expire_reservations(cooldown_end_time), std::nullopt);
+  EXPECT_EQ(reservations_.expire_reservations(expiry_time + Reservations::kMaxDuration), std::nullopt);
+  EXPECT_TRUE(reservations_.is_empty());
 }
 
-TEST_F(ReservationsTest, LimitsRenewalsAndReservationCount) {
-  for (std::size_t count = 0; count < Reservations::kMaxRangesPerReservation; ++count) {
-    ASSERT_TRUE(report_conflict(1, hot_range_));
-  }
-  EXPECT_FALSE(report_conflict(1, hot_range_));
-  EXPECT_TRUE(reservations_.is_empty());
-  for (std::size_t token = 1; token <= Reservations::kMaxReservationCount; ++token) {
-    ASSERT_TRUE(report_conflict(token, hot_range_));
-  }
-  EXPECT_FALSE(report_conflict(1000, hot_range_));
+TEST_F(ReservationsTest, LimitsReservedBytes) {
+  const KeyRange range{std::string(8192, 'a'), std::string(8192, 'b')};
+  std::uint64_t token = 1;
+  while (report_conflict(token, range)) ASSERT_LE(++token, Reservations::kMaxReservedBytes / 16384);
+  report_commit(make_commit(hot_write_, 1));
+  EXPECT_TRUE(report_conflict(token, range));
 }
 
 TEST_F(ReservationsTest, EndsWhenCommitBypassesFullQueue) {
@@ -114,48 +124,19 @@ TEST_F(ReservationsTest, EndsWhenCommitBypassesFullQueue) {
   EXPECT_EQ(queue_.size(), Reservations::kMaxHeldCount);
 }
 
-TEST_F(ReservationsTest, DoesNotHoldRequestAfterItsDeadline) {
-  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_));
-  report_commit(make_commit(hot_write_, 1));
-  now_ += Reservations::kMaxHoldDuration;
-  ASSERT_TRUE(report_conflict(2, hot_range_));
-  EXPECT_FALSE(reservations_.try_hold_request(queue_.front(), now_));
-}
-
-TEST_F(ReservationsTest, HoldsRequestForLongReservationUntilSlowHoldDeadline) {
-  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_, 9));
-  report_commit(make_commit(hot_write_, 1));
-  now_ += Reservations::kMaxSlowHoldDuration - 1ms;
-  ASSERT_TRUE(report_conflict(2, hot_range_));
-  ASSERT_TRUE(reservations_.try_hold_request(queue_.front(), now_));
-  queue_.pop_front();
-  report_commit(make_commit(hot_write_, 2));
-  now_ += 1ms;
-  ASSERT_TRUE(report_conflict(3, hot_range_));
-  EXPECT_FALSE(reservations_.try_hold_request(queue_.front(), now_));
-}
-
-TEST_F(ReservationsTest, TokenKeepsPositionAfterHoldDeadline) {
-  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_, 9));
-  report_commit(make_commit(hot_write_, 1));
-  now_ += Reservations::kMaxSlowHoldDuration;
-  ASSERT_TRUE(report_conflict(2, hot_range_));
-  ASSERT_FALSE(reservations_.try_hold_request(queue_.front(), now_));
-  proto::CommitReply reply;
-  encode_error({.code = ErrorCode::conflict}, *reply.mutable_error());
-  reservations_.handle_decision(queue_.front(), reply, now_);
-  queue_.clear();
-  ASSERT_TRUE(try_hold_commit(hot_write_, 8) && try_hold_commit(hot_write_, 9));
-  report_commit(make_commit(hot_write_, 2));
-  EXPECT_EQ(queue_.front().request.reservation_token, 9);
-}
-
-TEST_F(ReservationsTest, CooldownFollowsExpiredReservation) {
+TEST_F(ReservationsTest, ReleasesRequestBeforeItsCallTimesOutAndGrantsItNothing) {
   ASSERT_TRUE(report_conflict(1, hot_range_));
-  now_ += Reservations::kMaxDuration;
-  EXPECT_EQ(reservations_.expire_reservations(now_), now_ + 500ms);
-  EXPECT_TRUE(try_hold_commit(hot_write_, 2));
-  EXPECT_FALSE(try_hold_commit(hot_write_));
+  PendingRequest pending = make_commit(hot_write_, 2);
+  pending.request.call_timeout_ms = 200;
+  ASSERT_TRUE(reservations_.try_hold_request(pending, now_));
+  EXPECT_EQ(reservations_.expire_reservations(now_), now_ + 150ms);
+  reservations_.expire_reservations(now_ += 150ms);
+  ASSERT_FALSE(reservations_.try_hold_request(queue_.at(0), now_));
+  proto::CommitReply reply;
+  reply.mutable_conflict_range()->set_begin(hot_range_.begin);
+  reply.mutable_conflict_range()->set_end(hot_range_.end);
+  reservations_.handle_decision(queue_.front(), reply, now_);
+  EXPECT_FALSE(reply.is_reserved());
 }
 
 }  // namespace
