@@ -18,6 +18,10 @@ constexpr std::size_t kMaxLookupCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxExaminedScanCount = 256;
 // A held commit is released when a quarter of its call's time remains, but at most this much, for its reply and retry.
 constexpr Duration kMaxReleaseMargin = 150ms;
+// A shorter reservation delays nobody enough to need a cooldown.
+constexpr Duration kMinCooledDuration = 20ms;
+// A cooldown holds every request for this much more than kReservationMargin.
+constexpr Duration kMinSlowDuration = 200ms;
 
 // Returns the first `max_count` entries of packed mutations or read ranges.
 std::string_view truncate_operations(std::string_view packed, bool has_types, std::size_t max_count) {
@@ -90,6 +94,10 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   const std::vector<Reservation*>& competitors = find_competitors(request);
   if (competitors.empty()) return false;
   Priority priority = get_priority(pending, now);
+  // It waits for the attempt in progress once, instead of wasting it. That forms no cycle, because it reserves nothing.
+  if (pending.hold_deadline == Instant() && !reservations_.contains(request.reservation_token)) {
+    priority.first = Instant::max();
+  }
   initialize_times(pending, now);
   // It inherits the priority of its session's reservations, whose next attempts would wait behind it.
   if (is_session_commit(request)) {
@@ -111,6 +119,10 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
 Reservations::Reservation* Reservations::find_blocker(const std::vector<Reservation*>& competitors,
                                                       const RequestView& request, const Priority& priority) const {
   const auto blocker = std::ranges::find_if(competitors, [&](const Reservation* reservation) {
+    if (reservation->min_held_duration) {
+      return milliseconds(request.reservation_ms) >= *reservation->min_held_duration &&
+             !reservations_.contains(request.reservation_token);
+    }
     return reservation->token != request.reservation_token && reservation->priority < priority;
   });
   return blocker == competitors.end() ? nullptr : *blocker;
@@ -172,6 +184,7 @@ void Reservations::handle_decision(const PendingRequest& pending, proto::CommitR
     // After this write the owners' attempts will conflict, so waiting for them is useless.
     std::set<Token> wounded_tokens;
     for (const Reservation* other : find_competitors(request)) {
+      if (other->min_held_duration) continue;
       if (other->token != token) wounded_tokens.insert(other->token);
     }
     for (const Token wounded_token : wounded_tokens) end_reservation(wounded_token, now);
@@ -249,10 +262,21 @@ void Reservations::remove_ranges(std::list<ReservedRange>& ranges) {
   ranges.clear();
 }
 
-void Reservations::end_reservation(Token token, [[maybe_unused]] Instant now) {
+void Reservations::end_reservation(Token token, Instant now) {
   const auto entry = reservations_.extract(token);
   if (!entry) return;
   Reservation& reservation = entry.mapped();
+  // Tokens are random, so no client uses the complement.
+  if (const Duration duration = now - reservation.grant_time;
+      !reservation.min_held_duration && duration >= kMinCooledDuration && !reservations_.contains(~token)) {
+    Reservation& cooldown = reservations_[~token];
+    cooldown.token = ~token;
+    cooldown.expiry_time = now + duration / kCooldownDivisor;
+    cooldown.min_held_duration = kReservationMargin + std::min(duration, kMinSlowDuration);
+    update_timer(cooldown);
+    for (const ReservedRange& range : reservation.conflict_ranges)
+      add_range(cooldown, cooldown.conflict_ranges, range.bounds);
+  }
   release_requests(reservation);
   timers_.erase({reservation.timer_time, token});
   owner_sessions_.erase({reservation.owner_session, reservation.priority});

@@ -17,6 +17,7 @@ namespace tillerkv {
 // next attempt is decided. Runs are ordered by their start times: a commit is held while an older run reserves a key
 // that it writes, and it ends the reservations that it overwrites. It is never held beyond its own deadline.
 //
+// A commit that owns no reservation counts as the youngest until it has been held once.
 // A held commit also holds its session's later commits, which would otherwise land first and abort it. A commit is only
 // delayed, as a network could delay it, so reservations cannot affect safety. They are lost with the lease.
 // See journal/hot-keys.md.
@@ -28,6 +29,9 @@ class Reservations {
   static constexpr Duration kMaxSuccessorHoldDuration = 2s;
   // A session that has further calls waiting keeps its reservation for this long after the first commit.
   static constexpr Duration kMaxKeptDuration = 15ms;
+  // By age alone, a fast function would wait for all the slow ones before it. A reservation is therefore followed by a
+  // cooldown of this fraction of its duration, in which only faster functions reserve its conflicting range.
+  static constexpr int kCooldownDivisor = 4;
   // An eighth of the default credits, so that held commits do not block unrelated ones. Further commits pass.
   static constexpr std::size_t kMaxHeldCount = 2048;
   static constexpr std::size_t kMaxHeldBytes = std::size_t{8} << 20;
@@ -73,6 +77,8 @@ class Reservations {
     std::list<ReservedRange> conflict_ranges;
     std::list<ReservedRange> read_ranges;  // Of the last attempt.
     std::vector<PendingRequest> held_requests;
+    // Set in a cooldown, which has no owner. It holds the requests for reservations of at least this duration.
+    std::optional<Duration> min_held_duration;
   };
 
   // Returns the reservations that `request` competes with, possibly repeated. They include its own.

@@ -139,5 +139,14 @@ TEST_F(ReservationsTest, ReleasesRequestBeforeItsCallTimesOutAndGrantsItNothing)
   EXPECT_FALSE(reply.is_reserved());
 }
 
+TEST_F(ReservationsTest, CooldownFollowsExpiredReservation) {
+  ASSERT_TRUE(report_conflict(1, hot_range_));
+  now_ += Reservations::kMaxDuration;
+  EXPECT_EQ(reservations_.expire_reservations(now_),
+            now_ + Reservations::kMaxDuration / Reservations::kCooldownDivisor);
+  EXPECT_TRUE(try_hold_commit(hot_write_, 2));
+  EXPECT_FALSE(try_hold_commit(hot_write_));
+}
+
 }  // namespace
 }  // namespace tillerkv
