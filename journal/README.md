@@ -51,6 +51,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Health](health.md)
 - [A history check that takes no longer than its run](history-check-speed.md)
 - [Starvation on a hot key](hot-keys.md)
+- [Contended runs are ordered by age](wound-wait.md)
 - [Identity of disks, clusters and histories](identity.md)
 - [Import and restore without the leader](import.md)
 - [Joint consensus for the log members](joint-consensus.md)
@@ -90,6 +91,8 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Storage errors](storage-errors.md)
 - [Narrow store interfaces](store-interfaces.md)
 - [Subscriptions](subscriptions.md)
+- [Client CPU time of a cached commit](client-cpu.md)
+- [Cached snapshots](cached-snapshots.md)
 - [Successors that can carry the load](successors.md)
 - [Table server faults](table-failover.md)
 - [Takeover](takeover.md)

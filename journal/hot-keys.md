@@ -1,5 +1,7 @@
 # Starvation on a hot key
 
+The order and the limits described here were later replaced by [an order by age](wound-wait.md).
+
 ## Problem
 
 With optimistic validation, an attempt commits only if nobody writes its keys while it runs. A process that waited 10 ms
