@@ -40,7 +40,8 @@ together with the rule that a commit waits once, gave the last column.
   reservations for runs that could no longer finish. Refusing those gave 36. The rest were resent copies, which carried the age and
   timeout of the first copy. The client now updates both.
 - A commit that is held beyond its node's timeout is resent. Such a copy had a node timeout of 1 ms, so its reply could not arrive.
-  A copy of a commit that may have landed now gets 7/8 of the remaining time.
+  A copy of a commit that may have landed now gets 7/8 of the remaining time. A resend takes up to 125 ms, so a call with
+  a timeout of 200 ms still failed, and is now released before its node gives up.
 
 ## Cost and limits
 

@@ -16,7 +16,8 @@ using std::chrono::milliseconds;
 // These bound the cost of a large request. If its later operations overlap a reservation, the owner conflicts again.
 constexpr std::size_t kMaxLookupCount = std::size_t{1} << 16;
 constexpr std::size_t kMaxExaminedScanCount = 256;
-// A held commit is released when a quarter of its call's time remains, but at most this much, for its reply and retry.
+// A held commit is released this long before its call times out, which allows a resend and another attempt. One with a
+// shorter timeout is released before its node gives up, at half of that timeout.
 constexpr Duration kMaxReleaseMargin = 150ms;
 // A shorter reservation delays nobody enough to need a cooldown.
 constexpr Duration kMinCooledDuration = 20ms;
@@ -51,7 +52,7 @@ bool is_session_commit(const RequestView& request) {
 Duration compute_max_hold(const RequestView& request) {
   if (request.call_timeout_ms == 0) return Reservations::kMaxDuration;
   const Duration timeout = milliseconds(request.call_timeout_ms);
-  return std::min(Reservations::kMaxDuration, timeout - std::min(timeout / 4, kMaxReleaseMargin));
+  return std::min(Reservations::kMaxDuration, timeout - std::min(timeout * 5 / 8, kMaxReleaseMargin));
 }
 
 void initialize_times(PendingRequest& pending, Instant now) {

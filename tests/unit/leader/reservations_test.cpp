@@ -129,8 +129,8 @@ TEST_F(ReservationsTest, ReleasesRequestBeforeItsCallTimesOutAndGrantsItNothing)
   PendingRequest pending = make_commit(hot_write_, 2);
   pending.request.call_timeout_ms = 200;
   ASSERT_TRUE(reservations_.try_hold_request(pending, now_));
-  EXPECT_EQ(reservations_.expire_reservations(now_), now_ + 150ms);
-  reservations_.expire_reservations(now_ += 150ms);
+  EXPECT_EQ(reservations_.expire_reservations(now_), now_ + 75ms);
+  reservations_.expire_reservations(now_ += 75ms);
   ASSERT_FALSE(reservations_.try_hold_request(queue_.at(0), now_));
   proto::CommitReply reply;
   reply.mutable_conflict_range()->set_begin(hot_range_.begin);
