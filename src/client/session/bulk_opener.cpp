@@ -97,7 +97,10 @@ void BulkOpener::schedule_step() {
 
 void BulkOpener::start_openings() {
   step_time_ = core_.get_loop().get_time();
-  const std::size_t window_size = window_.get_size(get_node_count());
+  // An engine that is still starting gets the whole initial window of the cluster. Either it starts alone, or the
+  // others have no commits either.
+  const bool is_starting = core_.get_counters().commit_attempt_count == 0;
+  const std::size_t window_size = window_.get_size(is_starting ? 1 : get_node_count());
   std::size_t started_count = 0;
   for (auto position = calls_.begin(); position != calls_.end();) {
     Call& call = **position;
