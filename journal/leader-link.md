@@ -65,3 +65,31 @@ the two measured loads, not a measurement of the link.
 **The guess that the link was the only limit was wrong.** With a third fewer bytes, the cached rate did not rise. The leader's machine was 77% busy
 in both runs and its lease thread 70 to 75%, at about 6.5 µs per commit. In an overloaded run on loopback, 38% of that thread's samples
 were key comparisons and the conflict index's hash chains, which grow with the age of a snapshot.
+
+## One copy
+
+At 300,000 commits/s, two copies are about 250 MB/s of a 300 MB/s link. On 46 machines that saturated at 155,000/s, the leader sent 130 MB/s,
+the two relaying members 156 and 105, and the third received 133. So d4ff626b replaced the design above.
+
+| Option | Copies from the leader; from the busiest member; in all | Loss of one member |
+| --- | --- | --- |
+| To two, and both relay | 2; 1; 4 | No stall |
+| A fixed chain | 1; 1; 3 | Stalls until it is detected. Not built |
+| **Each append to one member in turn, which relays it** | 1; 2/3; 3 | One stall below 20 ms |
+
+**The receiver detects a loss.** A timer on the leader cannot tell a lost relay from a slow disk or from a queue on its own link, and a resend would triple the traffic just when
+that link is full. A member instead reports that a later request has waited 12 ms for its predecessor, which no common delay causes. The leader sends its position directly every 4 ms, so that a later request exists.
+
+The scenarios found two mistakes. After a gap, the member at once received through the next source, so the stalls of several failed paths added up to 41 ms of latency. And each append
+restarted the timer of the position, so a member that was no source heard nothing until the window was full: 35 ms. Now it is 25 ms, against 9 without a fault.
+The random simulation found [a third](bugs/rewind-behind-catch-up.md).
+
+On one idle 32-core machine, with 8 nodes and the mode forced by a switch, in three runs:
+
+| µs per commit at 60,000/s | Direct | One copy |
+| --- | --- | --- |
+| The leader's thread | 9.9; 10.2; 11.7 | 9.3; 8.9; 9.4 |
+| The three `log` threads | 14.0; 14.8; 16.8 | 18.3; 17.3; 18.3 |
+
+The peak there did not change beyond the noise. At 160,000 commits/s, a paused member stalled commits for 15.5, 17.9 and 18.2 ms.
+That stall and the hop are the price, so the threshold of 48 MB/s stays.

@@ -74,9 +74,34 @@ of order takes its own copy, because otherwise each could retain a block. A succ
 - **Prefetching always gains.** With 4,096 client IDs on an idle machine it gains nothing, or loses 8%.
 - **Prefetching the batch's output buffer** was not kept: 1,390; 1,638; 1,368 ns against 1,258; 1,284; 2,054 (loaded).
 
+## The attempt at 500,000 commits/s
+
+**It was missed.** With 12 nodes, 12 client threads and 8,192 actions in flight, the idle machine commits about 300,000/s stateless and 250,000/s with cached sessions.
+This thread is then 85 to 95% busy, and servers and clients together use about 23 of the 32 virtual CPUs. So a faster leader alone would stop near 400,000/s.
+
+The guess was that sends and record building dominate the thread. With [one copy of each record](leader-link.md#one-copy), its stateless profile is:
+
+| Part | Share |
+| --- | --- |
+| Decisions | 63% |
+| Of those: conflict checks and index insertions; client rows and outcomes; prefetching; copying into the batch; reservations | 16%; about 15%; 6%; 5%; 4% |
+| Sends and other system calls | 19% |
+| Receiving requests, building the record and releasing replies | 8% |
+
+No function has more than 7%, so neither descriptors nor a sending thread can halve it; neither was built. 132c90df removed what stood out: two clock reads and an atomic
+decrement in each decision, a bytewise copy of the client row, and the standbys' cache misses on client rows. They were measured only together, in three alternating runs of 4 to 5 s with 500,000 actors, not verified:
+
+| | Before | After |
+| --- | --- | --- |
+| Cached sessions, thousands of commits/s | 242; 233; 239 | 247; 241; 260 |
+| This thread, µs per commit | 3.9; 4.1; 4.0 | 3.7; 3.8; 3.7 |
+| The other `lease` threads, mostly the two standbys | 3.9; 4.1; 4.0 | 3.0; 3.0; 2.9 |
+| Stateless, thousands of commits/s: no gain beyond the noise | 262; 292; 324 | 311; 302; 297 |
+
+`MALLOC_CONF=thp:always` gained about 3%, and `background_thread:true,tcache_max:1048576` about 2%. Neither was kept, since their cost in memory was not measured.
+
 ## What remains
 
-- In a cluster the thread takes three times as long as in the benchmark. The log's sends and eight copies of each record are the
-  largest difference: into the batch, the record, three messages and three socket buffers.
+- In a cluster the thread takes nearly three times as long as in the benchmark. The work on client rows is independent between client IDs, so it could move to other threads.
 - The client cache is in small pages. With `MALLOC_CONF=thp:always` and 2,000,000 IDs, one loaded run took 1,634 ns against 2,138.
 - The nodes take 9 to 10 µs per commit. A third is in the kernel, and no function in user space has more than 5%.

@@ -49,3 +49,19 @@ Only the chosen one of each pair was built (80d0692).
 The randomized test interrupts appends, saves, trims, preparation and recovery with crashes and power losses, and injects write
 errors, sync errors and full disks. It requires every acknowledged write, no superseded failed write, and no false report of damage.
 It ran 1,100 seeds of 40 restarts each without a failure; `--gtest_shuffle --gtest_repeat=N` runs further seeds.
+
+## Restart time
+
+A restart read and verified every retained record: 3 to 5 s for 1.5 GB on separate machines, and the retention can be tens of GB.
+
+| Option | Assessment |
+| --- | --- |
+| Verify the segments in parallel | Still bound by the disk. Not built |
+| Load old segments on demand, with a sparse index | Constant time and less memory, but log matching, trims and followers read any header synchronously. Not built |
+| **A summary of each old segment, with the records' headers** (25b0638d) | It is a cache, so no format changes, and losing it costs only a scan |
+
+With 2.7 GB of log, the summaries took 0.5 MB, and one restart took 0.51 s with them and 3.55 s without. The rest is the scan of the newest segments.
+Time and memory still grow with the number of records, which is highest when they are small.
+
+The price is that a restart no longer finds damage inside an old segment. Segments with an uncommitted record are always scanned, because an election may need them.
+Summaries are written only once a process has appended, so an idle replica that lacks them scans again at its next start.

@@ -39,3 +39,27 @@ unacknowledged TCP data: the median stall was 591 ms (21 faults). Each append no
 the replica subtracts that from the renewal (72ad173): 395 ms (10 faults).
 
 The next steps are in [leader-thread.md](leader-thread.md) and [read-path.md](read-path.md).
+
+## The attempt at 60 µs for each commit
+
+The goal was 60 µs of server CPU at 60,000 commits/s, with no worse median. **It was missed: a commit takes 160 to 185 µs** on an idle 32-core AMD VM with 8 nodes.
+There, system calls are 73% of the `node` threads, 64% of `shard-read` and 76% of `log`, and a commit causes 1.3 to 2 wake-ups.
+
+One binary had a switch for each trial. The trials alternated within one cluster of 200,000 actors, for 2.5 s each, in three runs, without verification. None was kept.
+
+| Trial | Server µs per commit | Median, ms |
+| --- | --- | --- |
+| Unchanged | 171; 166; 183 | 2.97; 3.30; 2.40 |
+| The commit index waits for the batch that the commit releases. The rows below include this | 169; 175; 183 | 3.33; 3.10; 2.23 |
+| 2 appends in flight instead of at least 4 | 169; 159; 170 | 2.75; 3.39; 2.51 |
+| 1 append in flight | 160; 152; 151 | 3.41; 3.79; 2.93 |
+| A node iterates at most once in 400 µs | 137; 136; 143 | 3.78; 3.85; 3.35 |
+| At most once in 1 ms, with 2 appends in flight | 114; 113; 111 | 5.51; 5.58; 5.53 |
+
+Every saving was paid for in latency, and none raised the peak. Two designs were rejected from the profile, without being built:
+
+- **One message for a batch of commits.** The frames of one iteration already share a write and a read, and the node already forwards a commit's body unparsed. It would remove no
+  system call. At peak, handling and sending commits is under 5% of a node's thread, and reads over a quarter.
+- **Unix sockets between a client and its node.** A send and a receive without a wake-up took 1.8 instead of 5.0 µs for 1 kB, and the same 13.9 µs for 49 kB. That is an estimated 3 µs per commit, for a second transport.
+
+What remains is to remove hops. A node inside the client's process would remove four of the node's eight transfers for each action.
