@@ -21,6 +21,8 @@ bool is_repeatable(const SimulatedFrame& frame) {
     case Message::kAppendRequest:
     case Message::kAppendReply:
     case Message::kReadReply:
+    case Message::kCopyRequest:
+    case Message::kCopyReply:
     case Message::kVoteRequest:
     case Message::kReleaseRequest:
     case Message::kAnnouncement:
@@ -235,7 +237,8 @@ Task FaultInjector::intercept_messages(Machine& machine) {
   constexpr std::array kTypes{Message::kAppendRequest, Message::kAppendReply,   Message::kVoteRequest,
                               Message::kLogStatus,     Message::kCommitRequest, Message::kCommitReply,
                               Message::kFollowBatch,   Message::kAnnouncement,  Message::kReadRequest,
-                              Message::kReadReply,     Message::kLogNotice,     Message::kFetchReply};
+                              Message::kReadReply,     Message::kLogNotice,     Message::kFetchReply,
+                              Message::kCopyRequest,   Message::kCopyReply};
   FrameRule rule{.machine = &machine,
                  .peer = random_.draw_bool(0.5) ? &draw_machine(Target::any) : nullptr,
                  .is_outgoing = random_.draw_bool(0.5),

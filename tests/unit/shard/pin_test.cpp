@@ -142,6 +142,19 @@ TEST_F(PinTest, UnreadableSnapshotDoesNotBlockCopy) {
   EXPECT_GT(cluster.scan_server('d'), 0);
 }
 
+TEST_F(PinTest, HistoryThatNoSourceDeliversDoesNotBlockCopy) {
+  const Version version = open_snapshot();
+  cluster.network.set_filter([=](const SimulatedFrame& frame) {
+    if (frame.get_type() != proto::Message::kCopyRequest) return FrameAction::deliver;
+    const proto::CopyRequest request = frame.decode_message().copy_request();
+    return request.kind() != proto::CopyRequest::VERSION && request.version() <= version ? FrameAction::drop
+                                                                                         : FrameAction::deliver;
+  });
+  cluster.change_shards({{"", "ab", "d"}});
+  wait_for_copy('d');
+  EXPECT_GT(cluster.scan_server('d'), 0);
+}
+
 TEST_F(PinTest, CopyPrefersSourceWithHistory) {
   open_snapshot();
   for (const char name : {'a', 'b'}) cluster.discard_history(name);

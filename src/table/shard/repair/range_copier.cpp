@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 5s;
+// After this many failures at one key, a copy omits the history, whose files may be damaged on every source.
+constexpr int kMaxFailureCount = 4;
 // The rate limit lets this much unused time be made up for.
 constexpr Duration kBurstDuration = 20ms;
 // A comparison of equal rows copies nothing, and counts as progress for this long.
@@ -79,6 +81,7 @@ void RangeCopier::advance_jobs() {
   if (is_paused_ || !writer_) return;
   if (!writer_->has_missing_ranges()) {
     jobs_.clear();
+    failure_counts_.clear();
     return remove_staged_files();
   }
   may_have_staged_files_ = true;
@@ -151,7 +154,9 @@ void RangeCopier::handle_step_end(RangeTransfer& transfer, std::size_t bytes, st
   const Instant now = loop_.get_time();
   timer_->start(Duration::zero());
   // Redundancy of the newest rows comes first.
-  if (transfer.get_state() == RangeTransfer::State::failed && transfer.get_failure().code == ErrorCode::overloaded) {
+  if (transfer.get_state() == RangeTransfer::State::failed &&
+      (transfer.get_failure().code == ErrorCode::overloaded ||
+       (transfer.has_base_version() && ++failure_counts_[job->remaining.begin] % kMaxFailureCount == 0))) {
     LOG_WARNING("copying the rows from {} without history: {}", quote_key(job->remaining.begin),
                 transfer.get_failure().message);
     job->remaining =

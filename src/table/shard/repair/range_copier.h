@@ -61,6 +61,8 @@ class RangeCopier {
   bool may_have_staged_files_ = true;
   bool is_paused_ = false;
   std::vector<Job> jobs_;
+  // By first key: the transfers that have failed although a source offered the rows.
+  std::map<std::string, int> failure_counts_;
   int shard_cursor_ = 0;
   Instant next_step_time_;
   Instant resume_time_;

@@ -38,6 +38,8 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   State get_state() const { return state_; }
   // Requires: State::failed.
   const Error& get_failure() const { return failure_; }
+  // Whether a source has offered the rows.
+  bool has_base_version() const { return phase_ != Phase::start; }
   // It shrinks to the prefix that the transfer covers.
   const KeyRange& get_range() const { return range_; }
   // Receives about one page. Requires: State::ready.
