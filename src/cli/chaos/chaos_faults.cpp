@@ -212,8 +212,8 @@ Result<void> FaultInjector::damage_table(int signal) {
   const std::size_t table = draw_element(cluster_.list_servers("table"));
   flip_table_bit(cluster_.get_server(table).data_directory + "/rows/newest", random_);
   if (random_() % 2 == 0) {
-    const auto scrub = std::async(std::launch::async, scrub_cluster, cluster_.collect_state(),
-                                  KeyRange{"", std::string(kKeySpaceEnd)}, kMaxRepairDuration);
+    [[maybe_unused]] const auto scrub = std::async(std::launch::async, scrub_cluster, cluster_.collect_state(),
+                                                   KeyRange{"", std::string(kKeySpaceEnd)}, kMaxRepairDuration);
     RETURN_IF_ERROR(cluster_.sleep_for(draw_duration(kMaxRepairDuration)));
     RETURN_IF_ERROR(cluster_.suspend_servers({table}, signal));
     RETURN_IF_ERROR(cluster_.resume_server(table));
