@@ -73,6 +73,19 @@ the servers 6.5 for each GB that they stored, and the three nodes 1.8 s in all, 
 
 These three changes were not measured separately.
 
+## Flow control
+
+At first a server refused a file when it had 256 MiB to write, and the importer sent it again. That passed on one machine. In a load of 300 GB from 40 machines to 63 one-core servers,
+31 loaders gave up at 72%. A refusal came only after 16 MiB had crossed up to three hops, so the resends kept three servers behind, probably those that had 9 shards instead of 8, and single files reached their timeout.
+
+| Option | Verdict |
+| --- | --- |
+| Stop reading the socket | Relays would wait for each other in cycles, and keepalives share the connection |
+| Queue for a slot on each replica in turn | Slots on fast servers would be held for a slow one |
+| **Ask all replicas for a slot, and give the others back if one refuses** | Chosen. The request that finds a file after an interruption also grants the slot, and a refusal counts as progress |
+
+With 96 loader threads and one of six servers paused 70% of the time, 1.2 GB loads in 22 s, and that server's memory peaks at 610 MB.
+
 ## Wrong guesses
 
 - Every part checked that the range is empty. The second part did so after the first had split it, and started 5 s late with 160 shards. It now stops once another part has registered.

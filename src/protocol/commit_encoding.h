@@ -18,7 +18,7 @@ struct CommitHeader {
   enum Flag : std::uint16_t {
     has_reads = 1,
     has_generation = 2,
-    is_deletion = 4,  // A COMMIT whose mutations are all `clear` or `clear_range`.
+    is_deletion = 4,  // A COMMIT whose mutations are all `clear` or `clear_range`, or a step that ends an import.
     is_probe = 8,     // And has no reads or mutations.
     is_repeated = 16,
     is_membership_change = 32,

@@ -10,7 +10,7 @@ namespace tillerkv {
 
 struct CommitEntry {
   Version version = 0;
-  std::string_view client_id;  // Empty for restored rows, and in records of formats 1 and 2.
+  std::string_view client_id;  // Empty for the publication of an import, and in records of formats 1 and 2.
   std::string_view annotation;
   WriteList writes;
 };
@@ -22,7 +22,6 @@ inline constexpr unsigned kCommit = 0;
 // Sets the row of the current client. It usually follows that client's commit, so the ID is stored once for both.
 inline constexpr unsigned kClientRow = 1;
 inline constexpr unsigned kSystemMutation = 2;
-// Kind 3 is reserved for the publication of an import.
 inline constexpr unsigned kHasClientId = 4;
 inline constexpr unsigned kHasVersion = 8;
 inline constexpr unsigned kHasAnnotation = 16;
