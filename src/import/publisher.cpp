@@ -94,6 +94,7 @@ Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::Imp
 }  // namespace
 
 Future<Version> publish_staged_job(JobClient& client, std::function<void(std::string_view)> report_wait) {
+  CO_RETURN_IF_ERROR(co_await client.send_step(proto::ImportRequest::QUERY));
   Instant deadline = client.compute_deadline();
   for (Duration delay = kMinPollInterval;; delay = std::min(delay * 5 / 4, kMaxPollInterval)) {
     CO_RETURN_IF_ERROR(client.check_job());

@@ -29,17 +29,19 @@ const proto::ImportJob* find_requested_job(const proto::Topology& topology, cons
   return newest;
 }
 
+Result<void> check_restore_state(const proto::Topology& topology, const KeyRange& range) {
+  const RestoreState restore = decode_restore_state(topology.restore());
+  if (restore.is_in_progress() == (range.end > kSystemKeyBegin)) return {};
+  if (restore.is_in_progress()) return make_error(ErrorCode::invalid_argument, "{}", restore.make_refusal().message);
+  return make_error(ErrorCode::invalid_argument, "only a restore into an empty cluster can import system rows");
+}
+
 Result<void> reserve_range(const ClusterView& view, const Request& request, proto::Topology& next) {
   const KeyRange range = get_job_range(request.job());
   if (request.last_job_id() != get_last_job_id(next)) {
     return make_error(ErrorCode::conflict, "an import job has begun after job {}", request.last_job_id());
   }
-  if (const RestoreState restore = decode_restore_state(next.restore());
-      restore.is_in_progress() != (range.end > kSystemKeyBegin)) {
-    return make_error(ErrorCode::invalid_argument, "{}",
-                      restore.is_in_progress() ? restore.make_refusal().message
-                                               : "only a restore into an empty cluster can import system rows");
-  }
+  RETURN_IF_ERROR(check_restore_state(next, range));
   for (const proto::ImportJob& job : next.imports()) {
     if (!is_job_active(job) || job.end() <= range.begin || range.end <= job.begin()) continue;
     return make_error(ErrorCode::range_reserved,
@@ -107,6 +109,7 @@ void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topolo
 }
 
 Result<void> publish_job(const Request& request, proto::ImportJob& job, proto::Topology& next) {
+  RETURN_IF_ERROR(check_restore_state(next, get_job_range(job)));
   const proto::ImportReply state = describe_import(next, request);
   if (!are_all_parts_staged(job) || state.layout_hash() != request.layout_hash() ||
       std::ranges::any_of(state.shards(), &proto::ImportShard::is_moving)) {

@@ -125,6 +125,28 @@ TEST_F(ImportStepsTest, PublicationNeedsAllPartsTheirRowsAndCurrentReplicas) {
   EXPECT_EQ(execute_step(Request::ABORT), "unchanged");
 }
 
+TEST_F(ImportStepsTest, SystemRowsAreImportedOnlyDuringRestore) {
+  create_cluster(3, 1);
+  const auto set_restore_state = [this](bool is_complete) {
+    const auto topology = std::make_shared<proto::Topology>(*view_.topology);
+    topology->mutable_restore()->set_backup_id(7);
+    topology->mutable_restore()->set_is_complete(is_complete);
+    view_.topology = topology;
+  };
+  request_.mutable_job()->set_end(std::string(kKeySpaceEnd));
+  EXPECT_EQ(execute_step(Request::RESERVE), "invalid_argument");
+  set_restore_state(/*is_complete=*/false);
+  EXPECT_EQ(execute_step(Request::RESERVE), "changed");
+  begin_part(0);
+  execute_step(Request::FINISH_PART);
+  request_.set_layout_hash(describe_import(*view_.topology, request_).layout_hash());
+  request_.set_shard_totals(encode_shard_totals(std::vector<RowTotals>(1)));
+  set_restore_state(/*is_complete=*/true);
+  EXPECT_EQ(execute_step(Request::PUBLISH), "invalid_argument");
+  set_restore_state(/*is_complete=*/false);
+  EXPECT_EQ(execute_step(Request::PUBLISH), "changed");
+}
+
 TEST_F(ImportStepsTest, RangeIsNotReservedWhileReplicaIsDown) {
   create_cluster(3, 1);
   view_.servers["table-1"].outage_duration = view_.options.connection_timeout;
