@@ -1,8 +1,8 @@
 // Parses the rows that `tillerkv scan --json` prints.
 #pragma once
 
-#include <span>
 #include <string>
+#include <vector>
 
 #include "common/keys.h"
 #include "common/result.h"
