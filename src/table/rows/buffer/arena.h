@@ -36,6 +36,10 @@ class Arena {
     size = (size + 7) & ~std::size_t{7};
     if (size > unused_.size()) unused_ = mappings_.emplace_back(pool_.acquire_mapping(size));
     void* memory = unused_.data();
+    const std::size_t end_offset = std::min(kPrefetchDistance + std::min(size, kPrefetchDistance), unused_.size());
+    for (std::size_t offset = kPrefetchDistance; offset < end_offset; offset += 64) {
+      __builtin_prefetch(&unused_[offset], /*is_write=*/1);
+    }
     unused_ = unused_.subspan(size);
     allocated_bytes_ += size;
     return memory;
@@ -51,6 +55,8 @@ class Arena {
   std::size_t get_allocated_bytes() const { return allocated_bytes_; }
 
  private:
+  static constexpr std::size_t kPrefetchDistance = 2048;
+
   MappingPool& pool_;
   std::vector<std::span<char>> mappings_;
   std::span<char> unused_;

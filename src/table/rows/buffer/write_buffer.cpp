@@ -100,7 +100,7 @@ WriteBuffer::WriteBuffer(MappingPool& pool, std::size_t expected_bytes)
 void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   record_version(row.version);
   if (KeyNode* node = find_node(key)) {
-    const bool was_tombstone = node->get_newest()->is_tombstone;
+    const bool was_tombstone = node->is_deleted;
     if (row.value && was_tombstone) track_refilled_key(*node);
     add_version(*node, row);
     if (node->get_newest()->is_tombstone != was_tombstone) toggled_keys_.push_back(node);
@@ -202,7 +202,9 @@ bool WriteBuffer::may_affect_range(std::string_view begin, std::string_view end)
 
 void WriteBuffer::prefetch_node(const HashedKey& key) const {
   const std::uint64_t bucket = get_bucket(key).load(std::memory_order_relaxed);
-  if ((bucket & get_filter_bit(key)) != 0) __builtin_prefetch(get_first_node(bucket));
+  if ((bucket & get_filter_bit(key)) == 0) return;
+  // A node and its key usually span two cache lines.
+  for (const int offset : {0, 2}) __builtin_prefetch(get_first_node(bucket) + offset);
 }
 
 std::optional<RowVersion> WriteBuffer::find_row(const HashedKey& key, Version version) const {
@@ -283,6 +285,7 @@ void WriteBuffer::add_version(KeyNode& node, const RowVersion& row) {
                   .is_delta = row.delta.has_value()};
   value.copy(reinterpret_cast<char*>(version_node + 1), value.size());
   if (++node.version_count % kSkipInterval == 0) node.skip_target = version_node;
+  node.is_deleted = version_node->is_tombstone;
   node.newest.store(version_node, std::memory_order_release);
 }
 

@@ -49,7 +49,8 @@ class WriteBuffer final : public RowLayer {
     KeyNode* next_in_bucket;
     std::atomic<const VersionNode*> newest;
     const VersionNode* skip_target;
-    std::uint32_t version_count;
+    std::uint16_t version_count;  // It wraps around.
+    bool is_deleted;              // For the writing thread, which then need not load the newest version.
     std::uint32_t key_size;
   };
 
