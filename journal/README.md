@@ -34,6 +34,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [The encoding of a commit request](commit-request-format.md)
 - [Compaction](compaction.md)
 - [Conflict index](conflict-index.md)
+- [The cost of applying a commit](apply-cost.md)
 - [Dense servers](dense-servers.md)
 - [One budget for the space of the rows](disk-budget.md)
 - [Ingesting row files](file-ingestion.md)

@@ -235,29 +235,6 @@ TEST_P(DifferentialTest, MatchesReferenceWithIngestedFiles) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, testing::Range(0, get_seed_count()));
 
-// Each write has enough new keys for a second thread to index them, while the first deletes and restores others.
-TEST_F(RowStoreTest, MatchesModelAfterLargeWrites) {
-  reopen_store();
-  std::mt19937_64 random(1);
-  std::vector<std::map<std::string, std::string>> models(1);
-  for (Version version = 1; version <= 12; ++version) {
-    auto& model = models.emplace_back(models.back());
-    std::string mutations;
-    for (int count = 0; count < 20'000; ++count) {
-      const std::string key = std::to_string(100'000 + random() % 100'000);
-      const bool is_set = random() % 32 < (version % 2 == 0 ? 1 : 24);
-      append_mutation(mutations, is_set ? Mutation{MutationType::set, key, key} : Mutation{MutationType::clear, key});
-      model.erase(key);
-      if (is_set) model[key] = key;
-    }
-    write_version(version, mutations);
-    for (const Version read_version : {version - 1, version}) {
-      ASSERT_TRUE(scan_range(*store_, {"", "z"}, read_version).rows ==
-                  Rows(models[read_version].begin(), models[read_version].end()));
-    }
-  }
-}
-
 class OpenReadsDifferentialTest : public RowDatabaseTest, public testing::WithParamInterface<int> {};
 
 // Each open read holds a RocksDB snapshot, so compactions keep several entries of a key, and range tombstones.

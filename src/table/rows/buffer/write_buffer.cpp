@@ -16,8 +16,6 @@ constexpr std::size_t kExpectedBytesPerBucket = 256;
 // Enough for 4 GiB. Writes wait while the buckets of a new buffer are zeroed.
 constexpr std::size_t kMaxBucketCount = std::size_t{1} << 24;
 
-// Their insertion takes about ten times as long as the start of a thread.
-constexpr std::size_t kKeysPerIndexTask = 1024;
 // An add copies a value of up to this size, and otherwise refers to it.
 constexpr std::size_t kMaxCopiedValueBytes = 64;
 // Each costs a search of the index. Scans skip the keys of a larger clear through EmptyRanges.
@@ -119,18 +117,7 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   bucket.store((old_bucket & ~kPointerMask) | get_filter_bit(key) | std::bit_cast<std::uint64_t>(node),
                std::memory_order_release);
   unindexed_keys_.push_back({PrefixedKey(key.bytes).prefix, node});
-  if (unindexed_keys_.size() < kKeysPerIndexTask) return;
-  if (index_task_.valid()) index_task_.get();
-  index_task_ = std::async(std::launch::async, [this, entries = unindexed_keys_] { index_keys(entries); });
-  unindexed_keys_.clear();
-}
-
-void WriteBuffer::index_keys(std::span<const KeyIndex<KeyNode>::Entry> entries) {
-  while (!entries.empty()) {
-    const std::size_t count = std::min(entries.size(), KeyIndex<KeyNode>::kMaxBatchSize);
-    index_.insert_entries(entries.first(count), index_mutex_);
-    entries = entries.subspan(count);
-  }
+  if (unindexed_keys_.size() == KeyIndex<KeyNode>::kMaxBatchSize) update_index();
 }
 
 void WriteBuffer::add_to_row(const HashedKey& key, Version version, std::uint64_t addend) {
@@ -149,8 +136,7 @@ void WriteBuffer::add_to_row(const HashedKey& key, Version version, std::uint64_
 }
 
 void WriteBuffer::update_index() {
-  if (index_task_.valid()) index_task_.get();
-  index_keys(unindexed_keys_);
+  if (!unindexed_keys_.empty()) index_.insert_entries(unindexed_keys_, index_mutex_);
   unindexed_keys_.clear();
   for (const KeyNode* node : toggled_keys_) {
     const std::lock_guard lock(index_mutex_);

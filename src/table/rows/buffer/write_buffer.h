@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 
 #include <atomic>
-#include <future>
 #include <vector>
 
 #include "table/rows/adaptive_mutex.h"
@@ -64,8 +63,7 @@ class WriteBuffer final : public RowLayer {
   // Takes constant time and memory, whatever the size of the value and wherever it is. `version` must not be readable
   // yet.
   void add_to_row(const HashedKey& key, Version version, std::uint64_t addend);
-  // Must follow a sequence of write_row calls, before anything but find_row depends on them. During a long sequence,
-  // a second thread inserts the new keys.
+  // Must follow a sequence of write_row calls, before anything but find_row depends on them.
   void update_index();
   // Returns the number of keys that it examined. It examines a key again only after another write to it.
   std::size_t clear_range(std::string_view begin, std::string_view end, Version version);
@@ -105,7 +103,6 @@ class WriteBuffer final : public RowLayer {
   }
   KeyNode* find_node(const HashedKey& key) const;
   void add_version(KeyNode& node, const RowVersion& row);
-  void index_keys(std::span<const KeyIndex<KeyNode>::Entry> entries);
   void track_refilled_key(KeyNode& node);
 
   Arena arena_;
@@ -129,8 +126,6 @@ class WriteBuffer final : public RowLayer {
   Arena index_arena_;
   KeyIndex<KeyNode> index_;
   ClearedRanges cleared_ranges_;
-  // While it is valid, it takes the role of the writing thread for index_.
-  std::future<void> index_task_;
 };
 
 // In ascending key order.
