@@ -4,7 +4,7 @@
 
 A look at an actor's inventory was a commit: it took a version, a log entry and a round trip. A game needs a synchronous read that
 shows the player's own acknowledged actions, and never shows an item twice. A commit is acknowledged up to 5 ms before its writes
-reach the cached ranges, and for seconds earlier while a table server fails over.
+reach the cached ranges, or seconds before them while a table server fails over.
 
 ## Options
 

@@ -93,6 +93,8 @@ without it, and 281, 178 and 100 ms with it, alternately.
 
 ## The client's memory
 
+The layout of a block has [since changed](client-cpu.md).
+
 A map node per row would cost about 100 bytes and two allocations. Instead a range has blocks of up to 16 KiB of values, with
 the keys apart and without the prefix that the bounds share. A row costs 3 bytes besides its key suffix and value, and an
 actor is one block. A write moves the rest of its block.

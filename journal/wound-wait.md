@@ -7,11 +7,11 @@ four capacity limits approximated one, and eleven expected-failure tests showed 
 
 ## Options
 
-| Design | Where | Rule |
+| Design | Commit | Rule |
 | --- | --- | --- |
-| Positions | The commit "Send a run's age and its call's timeout with its commits" | An owner is never held. The others queue in arrival order |
-| Age alone | The commit "Order contended runs by their age alone" | Wound-wait: a commit is held while an older run reserves a key that it writes, at most until shortly before its own timeout |
-| Age and cooldown (chosen) | The commit after it | The same, but a quarter of a reservation's duration is then left to faster functions, and a commit that owns no reservation waits once for the attempt in progress |
+| Positions | bc059e6 | An owner is never held. The others queue in arrival order |
+| Age alone | 263d1d4 | Wound-wait: a commit is held while an older run reserves a key that it writes, at most until shortly before its own timeout |
+| Age and cooldown (chosen) | b60f76f | The same, but a quarter of a reservation's duration is then left to faster functions, and a commit that owns no reservation waits once for the attempt in progress |
 
 `ContentionWorkloadTest` runs 24 clients on three nodes for 30 simulated seconds, with a round trip of 1 ms, Poisson arrivals and
 seed 1. One node's functions take 3 ms longer. An auction has one key. A guild bank has four, and a tenth of its calls update two.
