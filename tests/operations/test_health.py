@@ -89,7 +89,7 @@ def test_replacing_three_disks_in_turn_keeps_every_row(start_cluster, gate):
             table.start_if_stopped()
         with db.snapshot(timeout=60) as snapshot:
             assert all(snapshot.get(key) == value for key, value in rows.items())
-    assert all("copying the rows from other replicas" in table.log_path.read_text() for table in cluster.tables)
+    assert all("copying the rows that differ" in table.log_path.read_text() for table in cluster.tables)
 
 
 def test_empty_disk_is_unready_while_nodes_are_stopped(start_cluster):
