@@ -80,7 +80,9 @@ void LeaderLocator::connect_peer(const std::string& address, bool is_tunnel) {
               },
           .handle_acknowledgement =
               [this, &peer] {
-                if (peer.link.get() == route_link_) detector_.record_arrival();
+                if (peer.link.get() != route_link_) return;
+                acknowledgement_time_ = loop_.get_time();
+                detector_.record_arrival();
               }});
 }
 
@@ -116,6 +118,7 @@ Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) 
 
 // Announcements do not count: they also arrive from a peer that receives nothing.
 void LeaderLocator::record_answer(const proto::Message& message) {
+  acknowledgement_time_.reset();
   message.has_ping() ? detector_.record_probe_reply(message.ping().id()) : detector_.record_arrival();
 }
 
@@ -203,7 +206,8 @@ LeaderLocator::Route LeaderLocator::select_route() {
     return needs_tunnel ? tunnel : direct;
   }
   if (!relay_wait_start_) {
-    relay_wait_start_ = loop_.get_time();
+    // An acknowledgement may be for bytes from before a one-way partition. It has then delayed the suspicion already.
+    relay_wait_start_ = is_direct_suspected && acknowledgement_time_ ? *acknowledgement_time_ : loop_.get_time();
     tick_timer_->start(kRelayDelay);
   }
   return loop_.get_time() - *relay_wait_start_ >= kRelayDelay ? relay : direct;
@@ -227,6 +231,7 @@ void LeaderLocator::connect_relay() {
 
 void LeaderLocator::set_sender(Link* link) {
   route_link_ = link;
+  acknowledgement_time_.reset();
   detector_.stop_monitoring();
   const auto send_message = [this](const proto::Message& message) {
     route_link_->send_message(message);

@@ -66,6 +66,7 @@ class LeaderLocator {
   Route route_;
   Link* route_link_ = nullptr;  // Null unless it is open.
   FailureDetector detector_;
+  std::optional<Instant> acknowledgement_time_;  // Of the last one on the direct route, unless an answer has followed.
   std::optional<Instant> relay_wait_start_;
   Instant routed_time_;
   int relay_search_count_ = 0;  // Since the last route other than a tunnel.
