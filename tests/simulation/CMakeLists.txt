@@ -40,7 +40,7 @@ foreach(safeguard cache_resume_check cache_revocation cache_writes_during_load c
 endforeach()
 math(EXPR lease_seed_count "${seed_count} / 3")
 add_test(NAME simulation_owner_lease_seeds COMMAND simulator --owner-leases --count ${lease_seed_count})
-foreach(safeguard claim_version exclusive_claim fence_by_lease lease_opening_version lease_path_search
+foreach(safeguard claim_version exclusive_claim fence_by_lease lease_path_search
                   release_undelivered_claim roll_back_owner_leases)
   add_test(NAME safeguard_${safeguard}
            COMMAND simulator --owner-leases --count 2000 --jobs 2 --disable-safeguard ${safeguard})
@@ -79,6 +79,7 @@ add_scripted_safeguard_test(log_witness WitnessesPreventElectionByFormerMembers)
 add_scripted_safeguard_test(witness_majority FormerMembersWithoutWitnessesElectNoLeader)
 add_scripted_safeguard_test(known_commit_point OldDisksOfEarlierMembershipElectNoLeader)
 add_scripted_safeguard_test(lease_contact_clock LeaderThatHearsFewNodesEndsNoLease)
+add_scripted_safeguard_test(lease_opening_version DelayedOpeningEndsNoLaterLeaseOfItsName)
 add_scripted_safeguard_test(live_release UnnotifiedEngineCommitsNothingAndReleasesNothingAfterEndOfItsLease)
 add_scripted_safeguard_test(read_only_confirmation ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplica)
 add_scripted_safeguard_test(session_order OvertakenCommitNeverTakesEffect)

@@ -77,6 +77,23 @@ TEST_F(OwnerLeaseTest, ClaimThatLandsAfterItsTimeoutIsReleased) {
   EXPECT_EQ(claim_actor(engine, "actor").get_generation(), 2U);
 }
 
+TEST_F(OwnerLeaseTest, DelayedOpeningEndsNoLaterLeaseOfItsName) {
+  start_nodes();
+  proto::Message delayed_opening;
+  proto::CommitRequest& request = *delayed_opening.mutable_commit_request();
+  request.set_kind(proto::CommitRequest::OPEN_LEASE);
+  request.set_snapshot_version(expect_commit());
+  request.mutable_ownership()->set_token(1);
+  request.mutable_ownership()->set_ttl_ms(60'000);
+  const Engine& engine = start_engine(get_follower());
+  request.mutable_ownership()->set_name(engine.lease.get_name());
+
+  require_value(wait_for(send_request(get_follower(), delayed_opening)));
+
+  const std::vector<LeaseRecord> expected{{engine.lease.get_id(), engine.lease.get_name(), "value", true}};
+  EXPECT_EQ(require_value(wait_for(engine.database.list_leases())), expected);
+}
+
 TEST_F(OwnerLeaseTest, LeaseOutlivesLongDelayOfItsReply) {
   start_nodes();
   const Engine& engine = start_engine(get_follower());
