@@ -111,6 +111,7 @@ TEST_F(ReservationsTest, LimitsReservedBytes) {
   const KeyRange range{std::string(8192, 'a'), std::string(8192, 'b')};
   std::uint64_t token = 1;
   while (report_conflict(token, range)) ASSERT_LE(++token, Reservations::kMaxReservedBytes / 16384);
+  EXPECT_GT(token, Reservations::kMaxReservedBytes / (16384 + 256));
   report_commit(make_commit(hot_write_, 1));
   EXPECT_TRUE(report_conflict(token, range));
 }
@@ -137,6 +138,35 @@ TEST_F(ReservationsTest, ReleasesRequestBeforeItsCallTimesOutAndGrantsItNothing)
   reply.mutable_conflict_range()->set_end(hot_range_.end);
   reservations_.handle_decision(queue_.front(), reply, now_);
   EXPECT_FALSE(reply.is_reserved());
+}
+
+TEST_F(ReservationsTest, OneHoldDeadlineCoversSuccessiveReservations) {
+  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_));
+  report_commit(make_commit(hot_write_, 1));
+  const Instant hold_deadline = now_ + Reservations::kMaxDuration;
+  // Only an older run holds the request again.
+  PendingRequest older = make_commit({}, 2);
+  older.request.run_age_us = 60'000'000;
+  proto::CommitReply reply;
+  reply.mutable_conflict_range()->set_begin(hot_range_.begin);
+  reply.mutable_conflict_range()->set_end(hot_range_.end);
+  reservations_.handle_decision(older, reply, hold_deadline - 1ms);
+  ASSERT_TRUE(reservations_.try_hold_request(queue_.at(0), hold_deadline - 1ms));
+  queue_.pop_front();
+  reservations_.expire_reservations(hold_deadline);
+  EXPECT_FALSE(reservations_.try_hold_request(queue_.at(0), hold_deadline));
+  EXPECT_TRUE(queue_.at(0).has_bypassed_reservation);
+}
+
+TEST_F(ReservationsTest, RenewalsDoNotProlongHold) {
+  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_));
+  const Instant hold_deadline = now_ + Reservations::kMaxDuration;
+  for (now_ += 1s; now_ < hold_deadline; now_ += 1s) {
+    ASSERT_TRUE(report_conflict(1, hot_range_));
+    ASSERT_EQ(reservations_.expire_reservations(now_), hold_deadline);
+  }
+  reservations_.expire_reservations(hold_deadline);
+  EXPECT_FALSE(reservations_.try_hold_request(queue_.at(0), hold_deadline));
 }
 
 TEST_F(ReservationsTest, CooldownFollowsExpiredReservation) {
