@@ -15,8 +15,6 @@ class LogRelayTest : public Scenario {
   void start_load(int member_count = 3) {
     options.table_count = options.log_member_count = member_count;
     options.network_latency = {.minimum = kOneWayDelay, .maximum = kOneWayDelay};
-    // The tests compare highest latencies. With random syncs, those depend on the sample and on the number of members.
-    options.sync_latency = {.minimum = 500us, .maximum = 500us};
     options.node.store.min_relay_bytes_per_second = 500'000;
     start_cluster(options, /*has_workload=*/false);
     database_ = connect_client(get_follower());
@@ -63,7 +61,13 @@ class LogRelayTest : public Scenario {
   std::map<std::string, std::size_t> sent_bytes_;  // Of appends with records, by sender.
 };
 
-TEST_F(LogRelayTest, LeaderSendsEachRecordOnceWhileLoadIsHigh) {
+// Compares highest latencies. With random syncs, those depend on the sample and on the number of members.
+class LogRelayLatencyTest : public LogRelayTest {
+ protected:
+  LogRelayLatencyTest() { options.sync_latency = {.minimum = 500us, .maximum = 500us}; }
+};
+
+TEST_F(LogRelayLatencyTest, LeaderSendsEachRecordOnceWhileLoadIsHigh) {
   start_load();
   EXPECT_EQ(count_leader_copies(10), 3);
   const Duration direct_latency = run_load(200ms, 10);
@@ -83,7 +87,7 @@ TEST_F(LogRelayTest, LeaderSendsEachRecordOnceForFiveMembers) {
   EXPECT_EQ(count_leader_copies(), 1);
 }
 
-TEST_F(LogRelayTest, PauseOfAnyMemberCostsOneResend) {
+TEST_F(LogRelayLatencyTest, PauseOfAnyMemberCostsOneResend) {
   start_load();
   for (const Machine& table : get_cluster().get_tables()) {
     run_load(1s);
@@ -96,7 +100,7 @@ TEST_F(LogRelayTest, PauseOfAnyMemberCostsOneResend) {
   }
 }
 
-TEST_F(LogRelayTest, LostRecordWithoutSuccessorIsResent) {
+TEST_F(LogRelayLatencyTest, LostRecordWithoutSuccessorIsResent) {
   start_load();
   ASSERT_EQ(count_leader_copies(), 1);
   const Duration usual_latency = run_load(200ms);
@@ -105,7 +109,7 @@ TEST_F(LogRelayTest, LostRecordWithoutSuccessorIsResent) {
   EXPECT_EQ(probe_counts["log_relay_lagged"], 1);
 }
 
-TEST_F(LogRelayTest, MembersThatCannotReachEachOtherAreSentToDirectly) {
+TEST_F(LogRelayLatencyTest, MembersThatCannotReachEachOtherAreSentToDirectly) {
   start_load();
   ASSERT_EQ(count_leader_copies(), 1);
   const Duration usual_latency = run_load(200ms);
@@ -113,6 +117,8 @@ TEST_F(LogRelayTest, MembersThatCannotReachEachOtherAreSentToDirectly) {
     get_network().set_partitioned(get_table(index).address, get_table((index + 1) % 3).address, true);
   }
   EXPECT_LT(run_load(4s), usual_latency + kMaxResendDelay);
+  // Each source fails at most four times: at once, and after backoffs of 0.25, 0.5 and 1 s. Then its links time out.
+  EXPECT_LE(probe_counts["log_relay_lagged"], 3 * 4);
   EXPECT_LT(run_load(5s), usual_latency + 1.5 * kOneWayDelay);
   EXPECT_EQ(count_leader_copies(), 3);
   for (const int index : {0, 1, 2}) EXPECT_EQ(get_monitor().get_log_status(get_table(index)).lag_ms(), 0);
