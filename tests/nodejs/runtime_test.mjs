@@ -214,7 +214,8 @@ test("a worker thread can be terminated with calls in progress", async () => {
 
 test("process.exit reports the unfinished calls of a worker thread", () => {
   const workerSource = `const { parentPort, workerData } = require("node:worker_threads");
-    require("tillerkv").connect(workerData).run(() => new Promise(() => parentPort.postMessage("running")));
+    require("tillerkv").connect(workerData).run(() => new Promise(() => {}));
+    parentPort.postMessage("running");
     setInterval(() => {}, 1000);`;
   for (const [prelude, expectedStatus] of [
     ['require("tillerkv");', 1],
