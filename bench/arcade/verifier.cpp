@@ -11,6 +11,8 @@ constexpr std::string_view kIncrementCountKey = "arcade/increment_count";
 constexpr std::string_view kRunBegin = "arcade/run/";
 constexpr std::string_view kRunEnd = "arcade/run0";
 constexpr auto kScanTimeout = 120s;
+// A prime above any guild count, so that its multiples visit every guild once.
+constexpr std::size_t kGuildStride = 2654435761;
 
 std::string make_run_key(std::uint64_t run_id) { return fmt::format("{}{:016x}", kRunBegin, run_id); }
 
@@ -46,8 +48,9 @@ Result<void> scan_data(std::span<const Database> clients, const DataSet& data_se
     options.version = snapshot->get_version();
     snapshots.push_back(std::move(*snapshot));
   }
-  return run_in_parallel(clients, get_guild_count(data_set), "scanning", [&](std::size_t client, std::size_t guild) {
-    return scan_guild(snapshots[client], data_set, guild, totals);
+  return run_in_parallel(clients, get_guild_count(data_set), "scanning", [&](std::size_t client, std::size_t index) {
+    // In key order, all reads would go to the servers of one shard.
+    return scan_guild(snapshots[client], data_set, index * kGuildStride % get_guild_count(data_set), totals);
   });
 }
 
