@@ -187,6 +187,12 @@ void ScrubPass::finish_page(const std::string& end) {
   ranges_.back().begin = end;
   if (end >= ranges_.back().end) ranges_.pop_back();
   page_.reset();
+  // The pass has skipped the ranges whose damage a read or a compaction found first. Its report awaits their repair.
+  const ShardViewPtr view = context_.state.view.get_value();
+  if (ranges_.empty() && (!view->store || view->store->get_damage() ||
+                          view->layout.distrusted.overlaps_range({"", std::string(kKeySpaceEnd)}))) {
+    repair_deadline_ = context_.loop.get_time() + kRepairTimeout;
+  }
   schedule_step();
 }
 
