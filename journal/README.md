@@ -14,6 +14,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 
 - [Opening sessions without delaying commits](activation.md)
 - [Row store costs that grew with size or age](aging.md)
+- [The cost of applying a commit](apply-cost.md)
 - [Backup, restore and metrics](backup.md)
 - [Baseline](baseline.md)
 - [Name lookups and standard error](blocking-calls.md)
@@ -21,11 +22,12 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Compile time](build-time.md)
 - [Cached sessions in Python and Node.js](cached-bindings.md)
 - [Cached sessions: the client's pipeline and the leader's checks](cached-sessions.md)
+- [Cached snapshots](cached-snapshots.md)
 - [A caller's mistakes](caller-mistakes.md)
 - [Copying a range to a shard replica](checkpoints.md)
-- [Repairing only what was lost](range-repair.md)
 - [Failover with one client ID for each actor](client-cache.md)
 - [How a client call ends](client-call-ends.md)
+- [Client CPU time of a cached commit](client-cpu.md)
 - [Client IDs and retries in the client library](client-ids.md)
 - [Tuples, range iterators, queues and packages](client-layers.md)
 - [A configured cluster ID](cluster-id.md)
@@ -34,25 +36,25 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [The encoding of a commit request](commit-request-format.md)
 - [Compaction](compaction.md)
 - [Conflict index](conflict-index.md)
-- [The cost of applying a commit](apply-cost.md)
-- [Dense servers](dense-servers.md)
-- [One budget for the space of the rows](disk-budget.md)
-- [Ingesting row files](file-ingestion.md)
 - [What a read conflicts with](conflict-ranges.md)
+- [One rule for a node's limits](connection-budget.md)
 - [Closing a dead server's sockets first](crash-detection.md)
+- [Dense servers](dense-servers.md)
 - [Node cache, log relaying and io_uring](design-alternatives.md)
 - [Design review](design-review.md)
+- [One budget for the space of the rows](disk-budget.md)
 - [The event loop](event-loop.md)
 - [Failure detector](failure-detector.md)
 - [False elections](false-elections.md)
 - [Faults on real processes, and fuzzing](fault-tests.md)
+- [Ingesting row files](file-ingestion.md)
 - [Flow control between the nodes and the leader](flow-control.md)
-- [One rule for the limits of a node](connection-budget.md)
+- [A GC watermark in the log](gc-watermark.md)
 - [One handover rule](handover-rule.md)
+- [Health without a connection mesh](health-summaries.md)
 - [Health](health.md)
 - [A history check that takes no longer than its run](history-check-speed.md)
 - [Starvation on a hot key](hot-keys.md)
-- [Contended runs are ordered by age](wound-wait.md)
 - [Identity of disks, clusters and histories](identity.md)
 - [Import and restore without the leader](import.md)
 - [Joint consensus for the log members](joint-consensus.md)
@@ -73,11 +75,11 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Owner leases](owner-leases.md)
 - [One detector for every choice of a peer](peer-selection.md)
 - [Open snapshots and read memory](pins.md)
-- [A GC watermark in the log](gc-watermark.md)
 - [Server reports off the commit thread](placement-thread.md)
 - [A popular actor keeps its reservation for its backlog](popular-actors.md)
 - [Which servers must return after a power loss](power-loss-recovery.md)
 - [A Spin model of the lease protocol](protocol-model.md)
+- [Repairing only what was lost](range-repair.md)
 - [The read path](read-path.md)
 - [Bugs known from the refused changes](refused-changes.md)
 - [Stalls that were reported under full load](reported-stalls.md)
@@ -88,12 +90,11 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [One sequence, one commit](sequences.md)
 - [Shard placement, trimming and throttling](shard-placement.md)
 - [Deterministic simulation](simulation.md)
+- [Tests of size on separate machines](size-tests.md)
 - [Standbys that lag](standby-lag.md)
 - [Storage errors](storage-errors.md)
 - [Narrow store interfaces](store-interfaces.md)
 - [Subscriptions](subscriptions.md)
-- [Client CPU time of a cached commit](client-cpu.md)
-- [Cached snapshots](cached-snapshots.md)
 - [Successors that can carry the load](successors.md)
 - [Table server faults](table-failover.md)
 - [Takeover](takeover.md)
@@ -101,4 +102,5 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Topology differences](topology-differences.md)
 - [The leader's threads and the cost of wake-ups](wake-ups.md)
 - [Watches](watches.md)
+- [Contended runs are ordered by age](wound-wait.md)
 - [Placement in zones](zones.md)

@@ -34,3 +34,15 @@ of the preceding run had taken over actors of engines that had already finished,
 Three log members with 8 cores, 60 table servers with one, and 40 loaders. Staging ran at 21 MiB/s for each loader, or 40 MiB/s for each server, and spread evenly.
 At 72%, 31 loaders had failed with "no progress for 120 s". All named the same three servers, whose staging queues were full. A server refused a file only after it had
 received it, so the repeated files probably used up the capacity that they were waiting for. Nine servers and two loaders on one machine had not shown this.
+
+## The same at 7b55faf
+
+Staging now asks all three replicas for a slot before it sends a file. Placement had also given those three servers 9 shards instead of 8. The load then completed; docs/sizing.md has the figures.
+What the run showed for 3 TB:
+
+- **Each loader stayed at about 21 MiB/s, with loaders at 0.4 of 4 cores and the median server at half of its core.** The slowest server probably sets the pace, because every loader waits for it. If the rate
+  for each server holds, 700 servers load 3 TB in about 7 minutes, which needs 190 MB/s from each of 40 loaders. Neither is shown.
+- The first opening of 2,000,000 sessions took over 20 s, and later ones 5 to 13 s. All client rows start in one shard. Pass `--opening-time 60`, or split the system rows in advance.
+- The planner started 696 copies during the run, 619 of them for load, and there were 13 leaders, of which faults explain at most 7. Both probably contribute to the stalls of 300 to 800 ms outside the first second of a fault.
+- These disks report 252 GB but have only 24 GB free, so the log's default share exceeded the free space. Two log members filled up and revoked the verification's snapshot. Pass `--log-retention-mib`.
+- The verification read the guilds in key order, so from one server at a time: 5% in 150 s, beside the archive's readers. Alone and in a scattered order, it read 20% in 14 s.
