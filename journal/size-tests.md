@@ -46,3 +46,13 @@ What the run showed for 3 TB:
 - The planner started 696 copies during the run, 619 of them for load, and there were 13 leaders, of which faults explain at most 7. Both probably contribute to the stalls of 300 to 800 ms outside the first second of a fault.
 - These disks report 252 GB but have only 24 GB free, so the log's default share exceeded the free space. Two log members filled up and revoked the verification's snapshot. Pass `--log-retention-mib`.
 - The verification read the guilds in key order, so from one server at a time: 5% in 150 s, beside the archive's readers. Alone and in a scattered order, it read 20% in 14 s.
+
+## 46 machines at f6326bd
+
+The question was what the adaptive opening window and the relay of the log gain on a real network. docs/failover.md has the faults.
+
+- **Killing the leader with both standbys overloads the cluster.** The probable cause is that the new leader has none of the 2,000,000 client rows, and reads one for each commit and claim. It is not traced.
+  That run outlasted its time, so the later runs with table and zone faults started on only 7 engines, and say nothing. It also left unknown outcomes, so the final verification could check only items and gold.
+- Opening 2,000,000 sessions with leases took 6.5 to 9.4 s.
+- With 230,000 actions/s offered, the cluster committed 134,000/s, against 155,000/s at f87658e on other machines. The leader sent 52 MB/s instead of 130, so the relay works, but the leader's link was not the limit that we had assumed.
+  The mean commit took 150 ms, of which 65 in its node's queue, 19 in the leader's and 5 in the log. The leader's thread averaged 0.55 cores, with the idle end of the run included. Profile the leader there next.

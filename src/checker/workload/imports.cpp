@@ -86,6 +86,7 @@ class ImportAction {
   // Yields whether the job needs no further attempt.
   Future<bool> attempt_import() {
     std::vector<Future<void>> parts;
+    parts.reserve(parts_.size());
     for (std::uint32_t index = 0; index < parts_.size(); ++index) parts.push_back(attempt_part(index));
     const Result<void> result = co_await wait_for_all(std::move(parts));
     if (result || (!recorder_.is_finishing() && recorder_.draw_one_in(8))) co_return true;

@@ -1,2 +1,2 @@
 tillerkv_add_test(scenarios tillerkv_simulation tillerkv_arcade tillerkv_next_release)
-tillerkv_shard_test(scenarios 24)
+tillerkv_shard_test(scenarios 48)

@@ -1,2 +1,2 @@
 tillerkv_add_test(row_faults tillerkv_rows ${CMAKE_DL_LIBS})
-tillerkv_shard_test(row_faults 8)
+tillerkv_shard_test(row_faults 20)

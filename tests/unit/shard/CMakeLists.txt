@@ -1,2 +1,2 @@
 tillerkv_add_test(shard tillerkv_shard tillerkv_test_support)
-tillerkv_shard_test(shard 8)
+tillerkv_shard_test(shard 12)
