@@ -86,7 +86,7 @@ class ShardReplica::Implementation {
 };
 
 ShardReplica::ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses,
-                           ShardOptions options, RowStoreFactory open_store,
+                           const ShardOptions& options, RowStoreFactory open_store,
                            std::function<void(TopologyPtr, const CommitPoint&)> handle_notice) {
   CHECK(options.read_thread_count > 0 && options.parallel_copy_count > 0 && options.copy_bytes_per_second > 0 &&
         options.copy_rows_per_second > 0);

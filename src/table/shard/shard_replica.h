@@ -19,7 +19,7 @@ namespace tillerkv {
 class ShardReplica {
  public:
   // Calls `handle_notice` on the apply loop with the newest topology, or null, and commit point that were announced.
-  ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses, ShardOptions options,
+  ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses, const ShardOptions& options,
                RowStoreFactory open_store, std::function<void(TopologyPtr, const CommitPoint&)> handle_notice);
   ~ShardReplica();
 
