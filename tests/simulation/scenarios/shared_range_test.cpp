@@ -33,6 +33,7 @@ TEST_F(SharedRangeTest, LoadsOnceAndReceivesEachWriteOnce) {
   count_client_frames();
   const Duration start_time = get_time();
   std::vector<Session> readers;
+  readers.reserve(50);
   for (int index = 0; index < 50; ++index) readers.push_back(open_reader(index));
   // An idle stream reports its version only every 100 ms.
   EXPECT_LT(get_time() - start_time, 50 * 10ms);
@@ -65,6 +66,7 @@ TEST_F(SharedRangeTest, LastsUntilItsLastSessionCloses) {
 TEST_F(SharedRangeTest, ReportsEachForeignWriteToEverySessionWhoseEventWasRead) {
   start_session();
   std::vector<Session> readers;
+  readers.reserve(9);
   for (int index = 0; index < 9; ++index) readers.push_back(open_reader(index));
   const Stream<SessionEvent> events = database->read_session_events();
   for (int round = 0; round < 3; ++round) {

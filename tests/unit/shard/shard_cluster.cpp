@@ -41,7 +41,7 @@ ShardOptions get_test_options() {
 }
 
 ShardCluster::ShardCluster(const std::vector<ShardSpec>& shards, ShardOptions options, std::uint64_t seed)
-    : scheduler(seed), options_(options), model_(*make_memory_row_store_factory(model_state_)(false)) {
+    : scheduler(seed), options_(std::move(options)), model_(*make_memory_row_store_factory(model_state_)(false)) {
   change_shards(shards);
   for (const char name : kServerNames) {
     start_server(name);

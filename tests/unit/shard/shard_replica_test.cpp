@@ -11,7 +11,7 @@ constexpr int kRowCount = 300;
 class ShardReplicaTest : public testing::Test {
  protected:
   explicit ShardReplicaTest(ShardOptions options = get_test_options())
-      : cluster({{"", "abc"}}, options), first_version(cluster.commit_rows(kRowCount, "value")) {
+      : cluster({{"", "abc"}}, std::move(options)), first_version(cluster.commit_rows(kRowCount, "value")) {
     cluster.scheduler.run_for(1s);
   }
 
