@@ -93,7 +93,8 @@ TEST_F(RowStoreTest, EndsReplyAtSizeLimit) {
 }
 
 TEST_F(RowStoreTest, BoundsScanOverTombstones) {
-  // Every scan must meet the tombstones, not only the first.
+  // Every scan must meet the tombstones, not only the first. A store that ran for 30 s would preload the range.
+  options_.cache_bytes = 0;
   options_.min_empty_range_cost = std::numeric_limits<std::int64_t>::max();
   constexpr int kRowCount = 150'000;
   reopen_store();
