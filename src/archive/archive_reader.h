@@ -1,0 +1,115 @@
+// Reads a one-time backup of any release, or a continuous archive, even while it is written. See docs/backup.md.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/keys.h"
+#include "common/result.h"
+
+namespace tillerkv {
+
+class Target;
+
+// Every version from min_version through max_version is restorable. Times are Unix times. max_time_ms also advances
+// while the cluster is idle.
+struct RestorableInterval {
+  Version min_version = 0;
+  Version max_version = 0;
+  std::uint64_t min_time_ms = 0;
+  std::uint64_t max_time_ms = 0;
+};
+
+// The log holds every commit in (after_version, last_version].
+struct LogInterval {
+  Version after_version = 0;
+  Version last_version = 0;
+};
+
+struct ArchiveSummary {
+  std::uint64_t backup_id = 0;  // Random, not 0, and constant.
+  std::string cluster_id;
+  std::int64_t start_time_seconds = 0;
+  bool is_continuous = false;
+  // Ascending. Empty until the first copy of all rows is complete. A one-time backup has one, of one version.
+  std::vector<RestorableInterval> intervals;
+  // Ascending, and not empty. Each restorable interval is inside one of them.
+  std::vector<LogInterval> log_intervals;
+};
+
+// The unit of parallel work. The counts are those of its row files, without the log, so read_rows may yield any amount.
+struct ArchivePartition {
+  KeyRange range;
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;  // Of packed rows.
+  bool is_lost = false;          // The cluster had lost the range, so it has no rows.
+};
+
+// The views are valid during the visit. Mutations are packed (visit_mutations), in order of application.
+struct ArchivedCommit {
+  Version version = 0;
+  std::uint64_t commit_time_ms = 0;
+  std::string_view client_id;
+  std::string_view annotation;
+  // Clipped to the requested range. The system mutations of a batch are at the end of its last version's commit.
+  std::string_view mutations;
+  std::string_view outside_mutations;  // See OutsideMutations.
+  // The only mutation is a clear_range. read_rows of that range at `version` yields the imported rows, provided that
+  // `version` is restorable.
+  bool is_import = false;
+  bool ends_batch = false;
+};
+
+// What read_commits reports of a commit's writes to user keys outside the requested range.
+enum class OutsideMutations : std::uint8_t {
+  none,
+  keys,  // Only a clear_range has its operand. It needs no further read.
+  keys_and_values,
+};
+
+// Thread-safe and blocking. A damaged or missing file gives `corruption`, a version or time that the archive does not
+// hold gives invalid_argument, and a visitor's error ends the call.
+class ArchiveReader {
+ public:
+  using RowVisitor = std::function<Result<void>(std::string_view key, std::string_view value)>;
+  using CommitVisitor = std::function<Result<void>(const ArchivedCommit&)>;
+
+  // `location` is a directory or s3://BUCKET/PREFIX.
+  static Result<std::unique_ptr<ArchiveReader>> open_archive(const std::string& location);
+  static Result<std::unique_ptr<ArchiveReader>> open_archive(std::shared_ptr<Target> target);
+  virtual ~ArchiveReader() = default;
+
+  virtual ArchiveSummary get_summary() const = 0;
+  // Loads what the writer has added, which it does about twice a second. To tail the archive, call this every 100 ms,
+  // and read_commits through the max_version of the cursor's interval.
+  virtual Result<ArchiveSummary> refresh_summary() const = 0;
+
+  // Returns the newest version that was committed at or before the Unix time `time_ms`. It ends a batch.
+  virtual Result<Version> find_version_at_time(std::uint64_t time_ms) const = 0;
+  // Returns the after_version for read_commits that yields the archived commits from `time_ms` on.
+  virtual Result<Version> find_cursor_before_time(std::uint64_t time_ms) const = 0;
+  // Returns the newest version at or below the restorable `version` that is not inside a batch.
+  virtual Result<Version> find_batch_end(Version version) const = 0;
+
+  // Returns ascending partitions that cover `range`. For the same arguments they are the same in every process and at
+  // any time, so a restore can be resumed or divided.
+  virtual Result<std::vector<ArchivePartition>> list_partitions(const KeyRange& range, Version version) const = 0;
+  // Visits the rows of `range` at any restorable `version` in key order. It checks every block that it reads, and holds
+  // a few blocks of each file. System rows match the user rows only at the end of a batch.
+  virtual Result<void> read_rows(const KeyRange& range, Version version, const RowVisitor& visit_row) const = 0;
+  // Visits the commits in (after_version, until_version] that wrote in `range`, in version order. The versions must be
+  // inside one LogInterval. It holds the selected mutations of one log file, at most about 256 MiB.
+  virtual Result<void> read_commits(const KeyRange& range, Version after_version, Version until_version,
+                                    OutsideMutations outside, const CommitVisitor& visit_commit) const = 0;
+
+  // Checks every byte of every file, for all versions.
+  virtual Result<void> verify_files(int thread_count) const = 0;
+  // The bytes that this reader has fetched, and the size of all files.
+  virtual std::uint64_t get_fetched_bytes() const = 0;
+  virtual std::uint64_t get_stored_bytes() const = 0;
+};
+
+}  // namespace tillerkv
