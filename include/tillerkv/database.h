@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "tillerkv/cached_snapshot.h"
+#include "tillerkv/change_feed.h"
 #include "tillerkv/owner_lease.h"
 #include "tillerkv/stream.h"
 #include "tillerkv/transaction.h"
@@ -169,6 +170,11 @@ class Database : public TransactionSource<Database> {
   // By default, the snapshot includes every commit that was acknowledged before the call.
   Future<Snapshot> snapshot(SnapshotOptions options = {}) const;
 
+  // Yields each commit after `after_version` that wrote in [begin, end), once and in version order. A snapshot at
+  // `after_version` and these changes reproduce the range. The maximum `end` is "\xff".
+  ChangeFeed read_changes(std::string_view begin, std::string_view end, Version after_version,
+                          ChangeFeedOptions options = {}) const;
+
   // The outcome is final: an undecided sequence is aborted.
   Future<Outcome> get_outcome(std::string_view client_id, std::uint64_t sequence,
                               Timeout timeout = kDefaultTimeout) const;
@@ -177,6 +183,9 @@ class Database : public TransactionSource<Database> {
   // sessions of `client_id`.
   Future<void> acknowledge_outcomes(std::string_view client_id, std::uint64_t sequence,
                                     Timeout timeout = kDefaultTimeout) const;
+  // Fences the session of `client_id`, discards its outcomes, and removes the ID from the system rows. No sequence that
+  // was decided or assigned before can commit afterwards. The ID may be used again.
+  Future<void> delete_client(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
   // Fences the older sessions of `client_id`. After unknown_outcome it may have done so, or may still do so.
   // Also loads options.cache_ranges.
   Future<Session> open_session(std::string_view client_id, SessionOptions options) const;
