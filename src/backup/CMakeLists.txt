@@ -1,1 +1,1 @@
-tillerkv_add_library(backup tillerkv_import tillerkv_leader)
+tillerkv_add_library(backup tillerkv_archive tillerkv_import tillerkv_leader)

@@ -2,6 +2,7 @@
 
 #include <cctype>
 
+#include "archive/target/target.h"
 #include "common/keys.h"
 
 namespace tillerkv::cli {
@@ -28,6 +29,10 @@ std::string check_local_path(const std::string& path) {
       "{} is not a local path; URLs, remote hosts, - and ~ are not supported. For a directory of that "
       "name, prepend ./",
       quote_key(path));
+}
+
+std::string check_target_location(const std::string& location) {
+  return is_s3_location(location) ? "" : check_local_path(location);
 }
 
 }  // namespace tillerkv::cli

@@ -1,0 +1,280 @@
+#include "archive/archive_reader.h"
+
+#include <atomic>
+#include <mutex>
+
+#include "archive/format/log_file_reader.h"
+#include "archive/format/row_file.h"
+#include "archive/log_replay.h"
+#include "archive/manifest_store.h"
+#include "archive/timestamps.h"
+#include "import/transfer.h"
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+// Each partition searches every log file, so adjacent row files of a large archive share a partition.
+constexpr std::uint64_t kMaxPartitionCount = 4096;
+
+class CountingTarget final : public Target {
+ public:
+  explicit CountingTarget(std::shared_ptr<Target> target) : target_(std::move(target)) {}
+
+  std::uint64_t get_fetched_bytes() const { return fetched_bytes_; }
+  const std::string& get_location() const override { return target_->get_location(); }
+  Result<std::string> read_object(const std::string& name, std::uint64_t offset, std::uint64_t max_bytes) override {
+    Result<std::string> bytes = target_->read_object(name, offset, max_bytes);
+    if (bytes) fetched_bytes_ += bytes->size();
+    return bytes;
+  }
+  Result<std::vector<std::string>> list_objects(const std::string& directory, const std::string& after_name) override {
+    return target_->list_objects(directory, after_name);
+  }
+  Result<void> create_object(const std::string& name, std::string_view bytes) override {
+    return target_->create_object(name, bytes);
+  }
+  Result<void> remove_object(const std::string& name) override { return target_->remove_object(name); }
+
+ private:
+  std::shared_ptr<Target> target_;
+  std::atomic<std::uint64_t> fetched_bytes_ = 0;
+};
+
+KeyRange clip_to_key_space(const KeyRange& range) {
+  return {range.begin, std::min(range.end, std::string(kKeySpaceEnd))};
+}
+
+class Reader final : public ArchiveReader {
+ public:
+  explicit Reader(std::shared_ptr<Target> target) : target_(std::move(target)) {}
+
+  ArchiveSummary get_summary() const override {
+    const std::lock_guard lock(mutex_);
+    const proto::BackupManifest& header = manifest_.get_header();
+    return {header.backup_id(), header.cluster_id(),        header.start_time_seconds(),
+            header.has_state(), manifest_.list_intervals(), manifest_.list_log_intervals()};
+  }
+
+  Result<ArchiveSummary> refresh_summary() const override {
+    std::unique_lock lock(mutex_);
+    RETURN_IF_ERROR(store_.load_updates());
+    lock.unlock();
+    return get_summary();
+  }
+
+  Result<Version> find_version_at_time(std::uint64_t time_ms) const override {
+    const std::vector<RestorableInterval> intervals = get_summary().intervals;
+    for (auto interval = intervals.rbegin(); interval != intervals.rend(); ++interval) {
+      if (time_ms < interval->min_time_ms || time_ms > interval->max_time_ms) continue;
+      Result<Version> version = find_cursor_before_time(time_ms + 1);
+      RETURN_IF_ERROR(version);
+      // Only if the writer's clock is behind the cluster's.
+      if (*version < interval->min_version) break;
+      return std::min(*version, interval->max_version);
+    }
+    return make_interval_error("the time " + format_time(time_ms), intervals);
+  }
+
+  Result<Version> find_cursor_before_time(std::uint64_t time_ms) const override {
+    return retry_after_removals<Version>([&](Lock& lock) -> Result<Version> {
+      for (const auto& entry : manifest_.get_log_files()) {
+        if (entry.second->time_ms() < time_ms) continue;
+        const proto::BackupFile file = *entry.second;
+        lock.unlock();
+        Result<Version> version = find_first_version_since(target_, file, time_ms);
+        RETURN_IF_ERROR(version);
+        return *version - 1;
+      }
+      return manifest_.list_log_intervals().back().last_version;
+    });
+  }
+
+  Result<Version> find_batch_end(Version version) const override {
+    return retry_after_removals<Version>([&](Lock& lock) -> Result<Version> {
+      RETURN_IF_ERROR(check_is_restorable(version));
+      const std::vector<BackupFilePtr> files = manifest_.list_log_files({version, version + 1});
+      lock.unlock();
+      return files.empty() ? version : find_batch_end_in_file(target_, *files.front(), version);
+    });
+  }
+
+  Result<std::vector<ArchivePartition>> list_partitions(const KeyRange& range, Version version) const override {
+    const std::lock_guard lock(mutex_);
+    Result<std::vector<FileSlice>> slices = select_slices(range, version);
+    RETURN_IF_ERROR(slices);
+    const std::size_t group_size = manifest_.get_header().has_state() ? slices->size() / kMaxPartitionCount + 1 : 1;
+    std::map<BackupFilePtr, std::uint64_t> slice_counts;
+    for (const FileSlice& slice : *slices) ++slice_counts[slice.file];
+    std::vector<ArchivePartition> partitions;
+    for (std::size_t index = 0; const auto& [slice_range, file] : *slices) {
+      if (index++ % group_size == 0 || partitions.back().is_lost != file->is_lost() ||
+          slice_range.begin == kSystemKeyBegin) {
+        partitions.push_back({.range = slice_range, .is_lost = file->is_lost()});
+      }
+      partitions.back().range.end = slice_range.end;
+      partitions.back().row_count += file->row_count() / slice_counts[file];
+      partitions.back().byte_count += file->payload_bytes() / slice_counts[file];
+    }
+    return partitions;
+  }
+
+  Result<void> read_rows(const KeyRange& range, Version version, const RowVisitor& visit_row) const override {
+    KeyRange remaining = range;
+    bool has_visitor_failed = false;
+    const RowVisitor check_row = [&](std::string_view key, std::string_view value) -> Result<void> {
+      if (key < remaining.begin || !validate_restored_row(key, value)) {
+        return make_error(ErrorCode::corruption, "{} has the invalid row {}", target_.get_location(), quote_key(key));
+      }
+      remaining.begin.assign(key).push_back('\0');
+      Result<void> result = visit_row(key, value);
+      has_visitor_failed = !result;
+      return result;
+    };
+    const auto read_remaining_rows = [&](Lock& lock) -> Result<void> {
+      Result<std::vector<FileSlice>> slices = select_slices(remaining, version);
+      RETURN_IF_ERROR(slices);
+      Version oldest_version = version;
+      for (const FileSlice& slice : *slices) oldest_version = std::min(oldest_version, slice.file->version());
+      const std::vector<BackupFilePtr> log_files = manifest_.list_log_files({oldest_version, version});
+      lock.unlock();
+      return replay_log(target_, *slices, log_files, version, check_row);
+    };
+    return retry_after_removals<void>(read_remaining_rows, has_visitor_failed);
+  }
+
+  Result<void> read_commits(const KeyRange& range, Version after_version, Version until_version,
+                            OutsideMutations outside, const CommitVisitor& visit_commit) const override {
+    bool has_visitor_failed = false;
+    const CommitVisitor advance_cursor = [&](const ArchivedCommit& commit) {
+      after_version = commit.version;
+      Result<void> result = visit_commit(commit);
+      has_visitor_failed = !result;
+      return result;
+    };
+    const auto read_remaining_commits = [&](Lock& lock) -> Result<void> {
+      const LogInterval versions{after_version, until_version};
+      RETURN_IF_ERROR(check_log_is_complete(versions));
+      const std::vector<BackupFilePtr> files = manifest_.list_log_files(versions);
+      lock.unlock();
+      for (const BackupFilePtr& file : files) {
+        RETURN_IF_ERROR(
+            read_commits_of_file(target_, *file, clip_to_key_space(range), versions, outside, advance_cursor));
+        after_version = file->version();
+      }
+      return {};
+    };
+    return retry_after_removals<void>(read_remaining_commits, has_visitor_failed);
+  }
+
+  Result<void> verify_files(int thread_count) const override {
+    Lock lock(mutex_);
+    const std::vector<BackupFilePtr> files = manifest_.list_files();
+    lock.unlock();
+    const TransferOptions options{.thread_count = thread_count};
+    return Transfer(options, "verified", 0).run_tasks(files.size(), [&](std::size_t index) -> Result<void> {
+      Result<void> result = verify_file(*files[index]);
+      if (result) return {};
+      RETURN_IF_ERROR(refresh_summary());
+      const std::lock_guard task_lock(mutex_);
+      return manifest_.contains_file(*files[index]) ? result : Result<void>();
+    });
+  }
+
+  std::uint64_t get_fetched_bytes() const override { return target_.get_fetched_bytes(); }
+
+  std::uint64_t get_stored_bytes() const override {
+    const std::lock_guard lock(mutex_);
+    std::uint64_t byte_count = 0;
+    for (const BackupFilePtr& file : manifest_.list_files()) byte_count += file->file_bytes();
+    return byte_count;
+  }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  // The writer removes files that it has merged, so `read_files` runs again with the new manifest after a failure.
+  // It releases its lock before any I/O.
+  template <typename T>
+  Result<T> retry_after_removals(const std::function<Result<T>(Lock&)>& read_files,
+                                 const bool& is_final = false) const {
+    while (true) {
+      Lock lock(mutex_);
+      const std::uint64_t removal_count = manifest_.get_removal_count();
+      Result<T> result = read_files(lock);
+      if (result || is_final || result.error().code != ErrorCode::corruption) return result;
+      if (!lock) lock.lock();
+      RETURN_IF_ERROR(store_.load_updates());
+      if (manifest_.get_removal_count() == removal_count) return result;
+    }
+  }
+
+  std::unexpected<Error> make_interval_error(std::string_view subject,
+                                             std::span<const RestorableInterval> intervals) const {
+    std::string text;
+    for (const RestorableInterval& interval : intervals) {
+      text += fmt::format("{} versions {} to {} ({} to {})", text.empty() ? "it holds" : ", and", interval.min_version,
+                          interval.max_version, format_time(interval.min_time_ms), format_time(interval.max_time_ms));
+    }
+    return make_error(ErrorCode::invalid_argument, "{} is not restorable from {}: {}", subject, target_.get_location(),
+                      text.empty() ? "its first copy of the rows is incomplete" : text);
+  }
+
+  // The next three require the lock.
+  Result<void> check_is_restorable(Version version) const {
+    const std::vector<RestorableInterval> intervals = manifest_.list_intervals();
+    for (const RestorableInterval& interval : intervals) {
+      if (interval.min_version <= version && version <= interval.max_version) return {};
+    }
+    return make_interval_error(fmt::format("version {}", version), intervals);
+  }
+
+  Result<void> check_log_is_complete(const LogInterval& versions) const {
+    for (const LogInterval& interval : manifest_.list_log_intervals()) {
+      if (interval.after_version <= versions.after_version && versions.last_version <= interval.last_version) return {};
+    }
+    return make_error(ErrorCode::invalid_argument, "{} lacks commits between versions {} and {}",
+                      target_.get_location(), versions.after_version, versions.last_version);
+  }
+
+  Result<std::vector<FileSlice>> select_slices(const KeyRange& range, Version version) const {
+    RETURN_IF_ERROR(check_is_restorable(version));
+    std::vector<FileSlice> slices = manifest_.select_slices(clip_to_key_space(range), version);
+    for (const FileSlice& slice : slices) {
+      if (slice.file) continue;
+      return make_error(ErrorCode::corruption, "the manifest of {} has no file for {}", target_.get_location(),
+                        quote_range(slice.range));
+    }
+    return slices;
+  }
+
+  // A log file has the same container as a row file.
+  Result<void> verify_file(const proto::BackupFile& file) const {
+    return read_row_file(target_, file, {"", std::string(kLogFileKeyEnd)},
+                         [](std::string_view, std::string_view) { return Result<void>(); });
+  }
+
+  mutable CountingTarget target_;
+  mutable std::mutex mutex_;
+  mutable ManifestStore store_{target_};
+  const Manifest& manifest_ = store_.get_manifest();
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ArchiveReader>> ArchiveReader::open_archive(std::shared_ptr<Target> target) {
+  const std::string location = target->get_location();
+  auto reader = std::make_unique<Reader>(std::move(target));
+  Result<ArchiveSummary> summary = reader->refresh_summary();
+  RETURN_IF_ERROR(summary);
+  if (summary->backup_id != 0) return reader;
+  return make_error(ErrorCode::corruption, "{} has no manifest: it is not a backup, or an incomplete one", location);
+}
+
+Result<std::unique_ptr<ArchiveReader>> ArchiveReader::open_archive(const std::string& location) {
+  Result<std::shared_ptr<Target>> target = open_target(location);
+  RETURN_IF_ERROR(target);
+  return open_archive(std::move(*target));
+}
+
+}  // namespace tillerkv

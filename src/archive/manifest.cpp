@@ -1,0 +1,131 @@
+#include "archive/manifest.h"
+
+namespace tillerkv {
+
+std::vector<FileSlice> assign_slices(const KeyRange& range, std::span<const BackupFilePtr> files) {
+  std::vector<FileSlice> slices;
+  std::map<std::string_view, std::string_view> uncovered;  // From the end of each range to its begin.
+  if (range.begin < range.end) uncovered.emplace(range.end, range.begin);
+  for (const BackupFilePtr& file : files) {
+    const std::string_view file_begin = file->begin();
+    const std::string_view file_end = file->end();
+    for (auto next = uncovered.upper_bound(file_begin); next != uncovered.end() && next->second < file_end;) {
+      const auto [end, begin] = *next;
+      next = uncovered.erase(next);
+      slices.push_back({{std::string(std::max(begin, file_begin)), std::string(std::min(end, file_end))}, file});
+      if (begin < file_begin) uncovered.emplace(file_begin, begin);
+      if (file_end < end) uncovered.emplace(end, file_end);
+    }
+  }
+  for (const auto& [end, begin] : uncovered) slices.push_back({{std::string(begin), std::string(end)}, nullptr});
+  std::ranges::sort(slices, {}, [](const FileSlice& slice) { return std::string_view(slice.range.begin); });
+  return slices;
+}
+
+void Manifest::apply_update(proto::BackupManifest update) {
+  if (!update.has_previous_checksum()) {
+    row_files_.clear();
+    log_files_.clear();
+    ++removal_count_;
+  }
+  for (const proto::BackupFile& file : update.removed_files()) {
+    removal_count_ +=
+        is_log_file(file) ? log_files_.erase(file.version()) : row_files_.erase({file.epoch(), file.number()});
+  }
+  for (const proto::BackupFile& file : update.files()) {
+    row_files_[{file.epoch(), file.number()}] = std::make_shared<proto::BackupFile>(file);
+  }
+  for (const proto::BackupFile& file : update.log_files()) {
+    log_files_[file.version()] = std::make_shared<proto::BackupFile>(file);
+  }
+  update.clear_files();
+  update.clear_log_files();
+  update.clear_removed_files();
+  update.clear_previous_checksum();
+  header_ = update;  // A move would keep the memory of the cleared lists.
+}
+
+proto::BackupManifest Manifest::expand_update(proto::BackupManifest update) const {
+  Manifest next = *this;
+  next.apply_update(std::move(update));
+  proto::BackupManifest whole = next.header_;
+  for (const BackupFilePtr& file : next.list_files())
+    *(is_log_file(*file) ? whole.add_log_files() : whole.add_files()) = *file;
+  return whole;
+}
+
+bool Manifest::contains_file(const proto::BackupFile& file) const {
+  if (!is_log_file(file)) return row_files_.contains({file.epoch(), file.number()});
+  const auto entry = log_files_.find(file.version());
+  return entry != log_files_.end() && get_file_name(*entry->second) == get_file_name(file);
+}
+
+std::vector<BackupFilePtr> Manifest::list_files() const {
+  std::vector<BackupFilePtr> files;
+  files.reserve(row_files_.size() + log_files_.size());
+  for (const auto& [id, file] : row_files_) files.push_back(file);
+  for (const auto& [version, file] : log_files_) files.push_back(file);
+  return files;
+}
+
+std::vector<BackupFilePtr> Manifest::list_row_files(const KeyRange& range) const {
+  std::vector<BackupFilePtr> files;
+  for (const auto& [id, file] : row_files_) {
+    if (file->begin() < range.end && range.begin < file->end()) files.push_back(file);
+  }
+  std::ranges::stable_sort(files, std::greater(), &proto::BackupFile::version);
+  return files;
+}
+
+std::vector<BackupFilePtr> Manifest::list_log_files(const LogInterval& versions) const {
+  std::vector<BackupFilePtr> files;
+  for (auto next = log_files_.upper_bound(versions.after_version); next != log_files_.end(); ++next) {
+    if (std::max(next->second->after_version(), versions.after_version) >= versions.last_version) break;
+    files.push_back(next->second);
+  }
+  return files;
+}
+
+std::vector<FileSlice> Manifest::select_slices(const KeyRange& range, Version version) const {
+  std::vector<BackupFilePtr> files = list_row_files(range);
+  std::erase_if(files,
+                [&](const BackupFilePtr& file) { return std::max(file->version(), file->min_version()) > version; });
+  return assign_slices(range, files);
+}
+
+std::vector<RestorableInterval> Manifest::list_intervals() const {
+  if (!header_.has_state()) {
+    const std::uint64_t time_ms = static_cast<std::uint64_t>(header_.start_time_seconds()) * 1000;
+    return {{header_.version(), header_.version(), time_ms, time_ms}};
+  }
+  const proto::ArchiveState& state = get_state();
+  std::vector<RestorableInterval> intervals;
+  RestorableInterval last{state.min_version(), state.last_version(), state.min_time_ms(), state.last_time_ms()};
+  const auto add_interval = [&](Version max_version, std::uint64_t max_time_ms) {
+    if (last.min_version > max_version) return;
+    intervals.push_back({last.min_version, max_version, std::min(last.min_time_ms, max_time_ms), max_time_ms});
+  };
+  for (const proto::ArchiveGap& gap : state.gaps()) {
+    add_interval(gap.first_version() - 1, gap.previous_time_ms());
+    if (gap.end_version() == 0) return intervals;
+    last.min_version = std::max(last.min_version, gap.end_version());
+    last.min_time_ms = std::max(last.min_time_ms, gap.end_time_ms());
+  }
+  add_interval(last.max_version, last.max_time_ms);
+  return intervals;
+}
+
+std::vector<LogInterval> Manifest::list_log_intervals() const {
+  if (!header_.has_state()) return {{header_.version(), header_.version()}};
+  std::vector<LogInterval> intervals;
+  Version after_version = get_state().log_after_version();
+  for (const proto::ArchiveGap& gap : get_state().gaps()) {
+    if (gap.is_import()) continue;
+    if (after_version < gap.first_version()) intervals.push_back({after_version, gap.first_version() - 1});
+    after_version = std::max(after_version, gap.copy_version());
+  }
+  intervals.push_back({after_version, get_state().last_version()});
+  return intervals;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,40 @@
+// Where manifests are stored. A one-time backup has the file `manifest`. An archive has a numbered sequence in
+// `manifests/`: a whole manifest, and differences after it. Only one writer can create each number, which fences the
+// others.
+#pragma once
+
+#include "archive/manifest.h"
+
+namespace tillerkv {
+
+// Makes a one-time backup complete.
+Result<void> write_backup_manifest(Target& target, const proto::BackupManifest& manifest);
+
+// Not thread-safe.
+class ManifestStore {
+ public:
+  explicit ManifestStore(Target& target) : target_(target) {}
+
+  const Manifest& get_manifest() const { return manifest_; }
+  // Reads what is new. The manifest stays empty if the target has none.
+  Result<void> load_updates();
+  // Durably appends `update`: the whole header, and the added and removed files. Fails with session_fenced if another
+  // writer has appended since load_updates. After any other error the update may be stored.
+  Result<void> append_update(proto::BackupManifest update);
+
+ private:
+  // Returns the ascending numbers above `after_number`.
+  Result<std::vector<std::uint64_t>> list_numbers(std::uint64_t after_number) const;
+  Result<void> load_through(std::uint64_t last_number);
+  Result<void> load_backup_manifest();
+  void remove_obsolete_manifests();
+
+  Target& target_;
+  Manifest manifest_;
+  std::uint64_t number_ = 0;
+  std::uint64_t checksum_ = 0;
+  std::uint64_t next_whole_number_ = 0;
+  std::vector<std::uint64_t> obsolete_numbers_;  // Descending.
+};
+
+}  // namespace tillerkv
