@@ -155,13 +155,13 @@ def test_status_and_metrics_explain_throttling(start_cluster):
         pathlib.Path(cluster.tables[1].data_dir, "rows"),
         pathlib.Path(cluster.tables[2].data_dir, "rows/history"),
     ]
-    for table, path in zip(cluster.tables, row_paths):
+
+    def break_row_store(table, path):
         wait_for_readiness(table, 200)
         table.stop_process()
         shutil.rmtree(path)
         path.touch()
         table.start_if_stopped()
-    for table in cluster.tables:
         wait_until(lambda: "cannot apply records" in wait_for_readiness(table, 503), "the error of the row store")
         assert get_metrics(table)["tillerkv_shard_store_error"] == 1
 
@@ -174,6 +174,10 @@ def test_status_and_metrics_explain_throttling(start_cluster):
         return next((text for text in cluster.get_status()["problems"] if "throttled" in text), None)
 
     with tillerkv.connect(cluster.addresses) as db:
+        # Without a cached row for this client, the leader would append nothing, and report that it cannot read rows.
+        db.run(lambda transaction: transaction.set(b"key", b""))
+        for table, path in zip(cluster.tables, row_paths):
+            break_row_store(table, path)
         reason = wait_until(write_and_find_reason, "throttling")
         assert re.match(r"commits are throttled: table server table-\d is more than \d+ bytes behind.*rows", reason)
         wait_until(lambda: any(get_metrics(node)["tillerkv_node_throttled"] for node in cluster.nodes), "the metric")
