@@ -1,2 +1,3 @@
 add_subdirectory(python)
 add_subdirectory(node)
+add_subdirectory(c)

@@ -27,3 +27,17 @@ function(tillerkv_shard_test name shard_count)
     set_tests_properties(${name}_${index} PROPERTIES ENVIRONMENT "${variables}=${index}")
   endforeach()
 endfunction()
+
+# Copies libprotobuf and the licenses of the linked libraries beside `target`, for its package. Debian's static
+# libprotobuf cannot be linked into a shared library.
+function(tillerkv_copy_dependencies target)
+  find_package(Protobuf REQUIRED)
+  file(REAL_PATH ${Protobuf_LIBRARY} protobuf_file)
+  string(REGEX MATCH "libprotobuf\\.so\\.[0-9]+" protobuf_soname ${protobuf_file})
+  set(directory $<TARGET_FILE_DIR:${target}>)
+  add_custom_command(TARGET ${target} POST_BUILD VERBATIM
+    COMMAND install -m 644 ${protobuf_file} ${directory}/${protobuf_soname}
+    COMMAND install -D -m 644 /usr/share/doc/libprotobuf-dev/copyright ${directory}/licenses/protobuf
+    COMMAND install -D -m 644 /usr/share/doc/librocksdb-dev/copyright ${directory}/licenses/rocksdb
+    COMMAND install -D -m 644 /usr/share/doc/libssl-dev/copyright ${directory}/licenses/openssl)
+endfunction()

@@ -22,6 +22,11 @@ write_basic_package_version_file(tillerkv-config-version.cmake COMPATIBILITY Sam
 install(TARGETS tillerkv COMPONENT server)
 install(TARGETS tillerkv_client_package EXPORT tillerkv-targets COMPONENT client
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS tillerkv_c COMPONENT c_api)
+install(FILES ${PROJECT_SOURCE_DIR}/include/tillerkv/tillerkv_c.h DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tillerkv
+        COMPONENT c_api)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/bindings/go/ DESTINATION ${CMAKE_INSTALL_DATADIR}/gocode/src/tillerkv
+        COMPONENT c_api)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tillerkv TYPE INCLUDE COMPONENT client)
 install(EXPORT tillerkv-targets NAMESPACE tillerkv:: DESTINATION ${package_directory} COMPONENT client)
 install(FILES ${PROJECT_SOURCE_DIR}/cmake/tillerkv-config.cmake

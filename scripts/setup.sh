@@ -66,3 +66,38 @@ install_node_modules() {
   [[ bindings/node/node_modules/.package-lock.json -nt bindings/node/package-lock.json ]] ||
     npm --prefix bindings/node ci --no-audit --no-fund >&2
 }
+
+# Makes `go` compile and link against the C API in build/release.
+export_go_environment() {
+  export CGO_CFLAGS="-O2 -I$PWD/include" CGO_LDFLAGS="-L$PWD/build/release/lib -Wl,-rpath,$PWD/build/release/lib"
+  # The build cache does not track a header outside the package, but it does track these flags.
+  CGO_CFLAGS+=" -DTILLERKV_HEADER_CHECKSUM=$(cksum <include/tillerkv/tillerkv_c.h | cut -d ' ' -f 1)"
+  export GOCACHE=$PWD/build/go-cache GOPATH=$PWD/build/go-path GOFLAGS=-buildvcs=false GOPROXY=off
+}
+
+# Builds the Go programs of the tests and the benchmark into build/go.
+build_go_programs() {
+  export_go_environment
+  env -C tests/conformance/drivers/go go build -o "$PWD/build/go/"
+  env -C tests/go go test -c -race -o "$PWD/build/go/client_test"
+}
+
+# Installs the .NET SDK into build/dotnet-sdk, which needs micromamba, and puts `dotnet` on the path.
+install_dotnet() {
+  export DOTNET_ROOT=$PWD/build/dotnet-sdk/lib/dotnet
+  [[ -x $DOTNET_ROOT/dotnet ]] ||
+    micromamba create --quiet --yes --prefix "$PWD/build/dotnet-sdk" --channel conda-forge dotnet-sdk=8 >&2
+  export PATH=$DOTNET_ROOT:$PATH DOTNET_CLI_HOME=$PWD/build/dotnet-home DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_NOLOGO=1
+  export DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1 DOTNET_GENERATE_ASPNET_CERTIFICATE=0
+  export DOTNET_SKIP_WORKLOAD_INTEGRITY_CHECK=1 DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1
+  # No build server outlives its command.
+  export MSBUILDDISABLENODEREUSE=1 UseSharedCompilation=false
+}
+
+# Builds the C# programs of the tests and the benchmark, and the NuGet package, into build/dotnet.
+build_dotnet_programs() {
+  for project in tests/conformance/drivers/dotnet tests/dotnet; do
+    dotnet build --verbosity quiet "$project"
+  done
+  dotnet pack --verbosity quiet --no-build bindings/dotnet
+}

@@ -11,13 +11,4 @@ target_link_libraries(tillerkv_nodejs PRIVATE tillerkv_client)
 target_link_options(tillerkv_nodejs PRIVATE LINKER:--exclude-libs,ALL LINKER:-z,nodelete LINKER:--strip-debug)
 set_target_properties(tillerkv_nodejs PROPERTIES OUTPUT_NAME tillerkv PREFIX "" SUFFIX .node BUILD_RPATH $ORIGIN
                                                  LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/dist)
-
-# Debian's static libprotobuf cannot be linked into a module, so the package carries the shared one.
-find_package(Protobuf REQUIRED)
-file(REAL_PATH ${Protobuf_LIBRARY} protobuf_file)
-string(REGEX MATCH "libprotobuf\\.so\\.[0-9]+" protobuf_soname ${protobuf_file})
-add_custom_command(TARGET tillerkv_nodejs POST_BUILD WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR} VERBATIM
-  COMMAND install -m 644 ${protobuf_file} dist/${protobuf_soname}
-  COMMAND install -D -m 644 /usr/share/doc/libprotobuf-dev/copyright dist/licenses/protobuf
-  COMMAND install -D -m 644 /usr/share/doc/librocksdb-dev/copyright dist/licenses/rocksdb
-  COMMAND install -D -m 644 /usr/share/doc/libssl-dev/copyright dist/licenses/openssl)
+tillerkv_copy_dependencies(tillerkv_nodejs)

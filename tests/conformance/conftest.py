@@ -5,6 +5,7 @@ import pathlib
 import sys
 
 import pytest
+from process_support import ROOT, get_dotnet_command
 from remote_client import Driver
 
 import tillerkv
@@ -15,10 +16,13 @@ DRIVER_COMMANDS = {
     "cpp": [PACKAGE_DIRECTORY.parent / "conformance_driver"],
     "asyncio": [sys.executable, DRIVER_DIRECTORY / "asyncio_driver.py"],
     "nodejs": ["node", DRIVER_DIRECTORY / "nodejs_driver.mjs"],
+    "go": [ROOT / "build/go/go_driver"],
+    "dotnet": get_dotnet_command("ConformanceDriver"),
 }
+LIBRARIES = ["python", "cpp", "asyncio", "nodejs", "go", pytest.param("dotnet", marks=pytest.mark.dotnet)]
 
 
-@pytest.fixture(scope="session", params=["python", *DRIVER_COMMANDS])
+@pytest.fixture(scope="session", params=LIBRARIES)
 def library(request):
     """An object with the functions of the module `tillerkv`."""
     if request.param == "python":

@@ -9,13 +9,14 @@ trap 'rm -rf "$directory"' EXIT
 cd "$directory"
 
 echo '{}' >package.json
-npm install --no-audit --no-fund "git+file://$root"
+# The builds have a lower priority than the clusters of concurrent tests, which must meet deadlines in real time.
+nice -n 19 npm install --no-audit --no-fund "git+file://$root"
 node --input-type=module --eval 'import { testing } from "tillerkv";
 await (await testing.startCluster()).connect().run((tx) => tx.set("key", "value"));'
 
 for version in 3.11 3.12 3.13; do
   micromamba create --quiet --yes --prefix "$directory/$version" --channel conda-forge "python=$version" pip pytest \
     pytest-xdist anyio gevent uvloop
-  "$version/bin/python" -m pip install --quiet --no-index "git+file://$root"
+  nice -n 19 "$version/bin/python" -m pip install --quiet --no-index "git+file://$root"
   "$version/bin/python" -m pytest --quiet --numprocesses 4 -o "pythonpath=bench tests/support" "$root/tests/python"
 done

@@ -31,7 +31,7 @@ def run_dpkg(root, *arguments):
 @pytest.fixture(scope="module")
 def installed_root(tmp_path_factory):
     root = tmp_path_factory.mktemp("root")
-    run_dpkg(root, "--install", *PACKAGES_DIRECTORY.glob("*.deb"))
+    run_dpkg(root, "--install", *PACKAGES_DIRECTORY.glob("tillerkv_*.deb"))
     return root
 
 
@@ -86,16 +86,16 @@ def test_all_packages_have_the_newest_version_of_the_changelog(installed_root):
     assert run_command(installed_root / "usr/bin/tillerkv", "--version") == f"{version}\n"
     assert json.loads((ROOT / "bindings/node/package-lock.json").read_text())["version"] == version
     package_versions = [re.search(r"\d+\.\d+\.\d+", path.name)[0] for path in PACKAGES_DIRECTORY.iterdir()]
-    assert package_versions == [version] * 3
+    assert package_versions == [version] * 4
 
 
 def test_upgrade_keeps_configuration_and_purge_keeps_data(tmp_path):
-    run_dpkg(tmp_path, "--install", *PACKAGES_DIRECTORY.glob("*.deb"))
+    run_dpkg(tmp_path, "--install", *PACKAGES_DIRECTORY.glob("tillerkv_*.deb"))
     config_path = tmp_path / "etc/tillerkv/table.toml"
     config_path.write_text('name = "a"\n')
     data_path = tmp_path / "var/lib/tillerkv/log"
     data_path.mkdir(parents=True)
-    run_dpkg(tmp_path, "--install", *PACKAGES_DIRECTORY.glob("*.deb"))
+    run_dpkg(tmp_path, "--install", *PACKAGES_DIRECTORY.glob("tillerkv_*.deb"))
     assert config_path.read_text() == 'name = "a"\n'
     run_dpkg(tmp_path, "--purge", "tillerkv")
     assert data_path.exists() and not (tmp_path / "usr/bin/tillerkv").exists()
@@ -109,6 +109,22 @@ def test_wheel_runs_the_example_with_its_own_protobuf(run_trade, tmp_path):
     assert "The sword exists exactly once" in run_trade(tmp_path / "venv/bin/python", script, arguments=[1])
     libraries = run_command("ldd", *tmp_path.glob("venv/lib/*/site-packages/tillerkv/_native*.so"))
     assert "site-packages/tillerkv/libprotobuf" in libraries and "libssl" not in libraries
+
+
+@pytest.mark.parametrize("language", ["c", "go"])
+def test_library_package_runs_the_example(run_trade, tmp_path, language):
+    run_dpkg(tmp_path, "--install", *PACKAGES_DIRECTORY.glob("libtillerkv_*.deb"))
+    prefix = tmp_path / "usr"
+    directory = shutil.copytree(ROOT / "examples" / language, tmp_path / "example")
+    # These variables stand for the default search paths of a real root.
+    search_paths = {"CPATH": prefix / "include", "LIBRARY_PATH": prefix / "lib", "LD_RUN_PATH": prefix / "lib"}
+    options = {"cwd": directory, "env": os.environ | search_paths | {"GOCACHE": tmp_path / "cache", "GOPROXY": "off"}}
+    if language == "c":
+        run_command("cc", "trade.c", "-ltillerkv", "-o", "trade", **options)
+    else:
+        run_command("go", "mod", "edit", f"-replace=tillerkv={prefix}/share/gocode/src/tillerkv", **options)
+        run_command("go", "build", **options)
+    assert run_trade(directory / "trade") == "Bob has the sword.\n"
 
 
 def test_installed_cmake_package_runs_the_example(example_directory, run_trade, tmp_path):

@@ -10,6 +10,7 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 BINARY = ROOT / "build/release/tillerkv"
 # Written by ./test before any test starts.
 PACKAGES_DIRECTORY = ROOT / "build/packages"
+DOTNET = ROOT / "build/dotnet-sdk/lib/dotnet/dotnet"
 TIMEOUT_SECONDS = 120
 PORT_COUNT = 20
 # Below the ephemeral range, and below the ports that tests/cluster reserves.
@@ -37,3 +38,8 @@ def find_base_port():
 def run_binary(*arguments, text=True, **options):
     command = [BINARY, *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=text, timeout=TIMEOUT_SECONDS, **options)
+
+
+def get_dotnet_command(project_name):
+    """Returns the command for a C# program that `./test dotnet` has built."""
+    return [DOTNET, ROOT / f"build/dotnet/bin/{project_name}/release/{project_name}.dll"]

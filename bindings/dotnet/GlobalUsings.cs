@@ -1,0 +1,2 @@
+global using TillerKv.Interop;
+global using static TillerKv.Interop.Native;

@@ -1,0 +1,69 @@
+namespace TillerKv;
+
+/// <summary>The handle of a transaction or a snapshot, with the checks of each call on it.</summary>
+/// <param name="handle">Released by the owner of this object.</param>
+/// <param name="runToken">Cancels the reads that have no token of their own.</param>
+internal sealed class ReaderCore(NativeHandle handle, CancellationToken runToken)
+{
+    private volatile bool hasFunctionSucceeded;
+
+    public NativeHandle Handle => handle;
+
+    public static byte[]? CopyValue(NativeResult result) => result.GetElement<NativeBytes>().CopyOptionalBytes();
+
+    public void RecordFunctionSuccess() => hasFunctionSucceeded = true;
+
+    public NativeHandle BeginCall(Bytes argument) => BeginCall(argument.IsValid);
+    public NativeHandle BeginCall(Bytes first, Bytes second) => BeginCall(first.IsValid && second.IsValid);
+
+    /// <summary>Makes the commit fail if the call will throw for an argument, because the caller may catch that.</summary>
+    public NativeHandle BeginCall(bool hasValidArguments)
+    {
+        if (hasFunctionSucceeded)
+        {
+            var error = new TillerKvException(
+                ErrorCode.InvalidArgument, "the transaction was used after the function of RunAsync had ended: await every task");
+            // Nobody awaits the task that gets this exception.
+            Console.Error.WriteLine($"tillerkv: {error.Message}\n{Environment.StackTrace}");
+            throw error;
+        }
+        if (!hasValidArguments) tillerkv_invalidate_transaction(handle, "an earlier call had an invalid argument");
+        return handle;
+    }
+
+    public NativeFuture StartGet(Bytes key, bool isSnapshot) => tillerkv_get(BeginCall(key), key, isSnapshot);
+
+    public unsafe (NativeFuture, Func<NativeResult, ReadResult>) StartRead(
+        IEnumerable<Bytes> keys, IEnumerable<RangeRead> ranges, bool isSnapshot)
+    {
+        BeginCall(hasValidArguments: true);
+        using var arena = new Arena();
+        try
+        {
+            var (keyArray, rangeArray) = (keys.ToArray(), ranges.ToArray());
+            var (keyCount, rangeCount) = (keyArray.Length, rangeArray.Length);
+            var nativeKeys = arena.CopyArray(keyArray, key => arena.CopyBytes(key.Span));
+            var nativeRanges = arena.CopyArray(rangeArray, read => CopyRange(arena, read));
+            var future = tillerkv_read(handle, nativeKeys, keyCount, nativeRanges, rangeCount, isSnapshot);
+            return (future, result => CopyResult(result.GetElement<NativeReadResult>(), keyCount, rangeCount));
+        }
+        catch
+        {
+            BeginCall(hasValidArguments: false);
+            throw;
+        }
+    }
+
+    public Task<T> AwaitRead<T>(NativeFuture future, Func<NativeResult, T> convert, CancellationToken cancellationToken) =>
+        future.TakeResultAsync(convert, cancellationToken.CanBeCanceled ? cancellationToken : runToken);
+
+    private static NativeRange CopyRange(Arena arena, RangeRead read)
+    {
+        ArgumentOutOfRangeException.ThrowIfNegative(read.Limit);
+        return new(arena.CopyBytes(read.Range.Begin.Span), arena.CopyBytes(read.Range.End.Span), (uint)read.Limit, read.Reverse);
+    }
+
+    private static ReadResult CopyResult(NativeReadResult result, int keyCount, int rangeCount) => new(
+        new NativeArray(result.Values, keyCount).ConvertAll((NativeBytes value) => value.CopyOptionalBytes()),
+        new NativeArray(result.Ranges, rangeCount).ConvertAll((NativeArray rows) => rows.CopyRows()));
+}

@@ -1,0 +1,171 @@
+using System.Runtime.CompilerServices;
+using System.Runtime.ExceptionServices;
+
+namespace TillerKv;
+
+/// <summary>The operations that <see cref="Database"/> and <see cref="Session"/> share.</summary>
+public abstract class TransactionSource
+{
+    private protected TransactionSource(NativeHandle handle) => Handle = handle;
+
+    internal NativeHandle Handle { get; }
+    internal abstract Database Owner { get; }
+
+    /// <summary>Returns a transaction for one attempt.</summary>
+    /// <param name="allowStale">Saves a round trip. Reads are then provisional until the commit succeeds.</param>
+    /// <param name="timeout">Bounds each call on the transaction.</param>
+    public Transaction Begin(bool allowStale = false, TimeSpan? timeout = null) =>
+        new(tillerkv_begin(Handle, allowStale, timeout).TakeHandle(), this, CancellationToken.None);
+
+    /// <summary>Calls the function, commits, and repeats both after a rejection. The writes of at most one call are applied.</summary>
+    /// <remarks>
+    /// If the function throws, nothing is written, and the exception is passed on once its reads are known to be current.
+    /// <see cref="OperationCanceledException"/> means that nothing was written. A cancellation or timeout while the commit is
+    /// pending gives <see cref="ErrorCode.UnknownOutcome"/>: do not run the transaction again then.
+    /// </remarks>
+    public ValueTask<T> RunAsync<T>(
+        Func<Transaction, Task<T>> function, TimeSpan? timeout = null, RunRecord? record = null,
+        CancellationToken cancellationToken = default) =>
+        new(StartRun(function, timeout, record, cancellationToken), 0);
+
+    /// <inheritdoc cref="RunAsync{T}(Func{Transaction, Task{T}}, TimeSpan?, RunRecord?, CancellationToken)"/>
+    public ValueTask RunAsync(
+        Func<Transaction, Task> function, TimeSpan? timeout = null, RunRecord? record = null,
+        CancellationToken cancellationToken = default) =>
+        new(StartRun(tx => AwaitFunction(function(tx)), timeout, record, cancellationToken), 0);
+
+    /// <inheritdoc cref="RunAsync{T}(Func{Transaction, Task{T}}, TimeSpan?, RunRecord?, CancellationToken)"/>
+    public ValueTask<T> RunAsync<T>(
+        Func<Transaction, T> function, TimeSpan? timeout = null, RunRecord? record = null,
+        CancellationToken cancellationToken = default) =>
+        new(StartRun(tx => Task.FromResult(function(tx)), timeout, record, cancellationToken), 0);
+
+    /// <inheritdoc cref="RunAsync{T}(Func{Transaction, Task{T}}, TimeSpan?, RunRecord?, CancellationToken)"/>
+    public ValueTask RunAsync(
+        Action<Transaction> function, TimeSpan? timeout = null, RunRecord? record = null,
+        CancellationToken cancellationToken = default)
+    {
+        if (function.Method.IsDefined(typeof(AsyncStateMachineAttribute), inherit: false))
+        {
+            throw new ArgumentException("an async void function would continue after the commit: return a Task", nameof(function));
+        }
+        Task<bool> CallFunction(Transaction tx)
+        {
+            function(tx);
+            return Task.FromResult(true);
+        }
+        return new(StartRun(CallFunction, timeout, record, cancellationToken), 0);
+    }
+
+    /// <summary>Runs the handler for each message that is due, and removes the message in the same commit.</summary>
+    /// <remarks>
+    /// The handler's exceptions are written to standard error. The call ends after a close or a cancellation, once the
+    /// running handlers have finished.
+    /// </remarks>
+    public async Task ConsumeAsync(
+        Bytes queue, Func<Transaction, Message, Task> handler, ConsumeOptions? options = null,
+        CancellationToken cancellationToken = default)
+    {
+        ArgumentNullException.ThrowIfNull(handler);
+        options ??= new();
+        var (maxAttempts, concurrency) = checked(((uint)options.MaxAttempts, (uint)options.Concurrency));
+        using var consumer = tillerkv_create_consumer(Handle, queue, maxAttempts, concurrency, options.Timeout).TakeHandle();
+        while (!cancellationToken.IsCancellationRequested)
+        {
+            var claims = await tillerkv_claim_messages(consumer)
+                .TakeResultAsync(result => result.Elements.CopyByteStrings(), cancellationToken).ConfigureAwait(false);
+            if (claims.Length == 0) break;
+            await Task.WhenAll(claims.Select(claim => HandleClaim(consumer, claim, handler, options.Timeout))).ConfigureAwait(false);
+        }
+        cancellationToken.ThrowIfCancellationRequested();
+    }
+
+    private static async Task<bool> AwaitFunction(Task task)
+    {
+        await task.ConfigureAwait(false);
+        return true;
+    }
+
+    private static Message[] CopyMessages(NativeResult result) => result.Elements.ConvertAll(
+        (NativeMessage message) => new Message(message.Value.CopyBytes(), message.MessageId.CopyOptionalBytes(), message.AttemptCount));
+
+    private AcceptedCall<T> StartRun<T>(
+        Func<Transaction, Task<T>> function, TimeSpan? timeout, RunRecord? record, CancellationToken cancellationToken)
+    {
+        if (ResultType<T>.IsAsynchronous)
+        {
+            throw new ArgumentException($"the result, a {typeof(T)}, would continue after the commit: await it", nameof(function));
+        }
+        return new(Owner, () => RunAttempts(function, timeout, record, cancellationToken));
+    }
+
+    private async Task<T> RunAttempts<T>(
+        Func<Transaction, Task<T>> function, TimeSpan? timeout, RunRecord? record, CancellationToken cancellationToken)
+    {
+        cancellationToken.ThrowIfCancellationRequested();
+        var step = tillerkv_begin_run(Handle, record?.Handle ?? NativeHandle.None, timeout);
+        var next = await step.TakeNumberAsync(cancellationToken).ConfigureAwait(false);
+        while (true)
+        {
+            using var attempt = new NativeHandle(next);
+            var tx = new Transaction(attempt, this, cancellationToken);
+            T result = default!;
+            ExceptionDispatchInfo? failure = null;
+            try
+            {
+                result = await CallWithoutContext(function, tx).ConfigureAwait(false);
+                tx.Core.RecordFunctionSuccess();
+            }
+            catch (Exception error)
+            {
+                failure = ExceptionDispatchInfo.Capture(error);
+            }
+            if (cancellationToken.IsCancellationRequested) tillerkv_abandon_run(attempt);
+            next = await tillerkv_finish_attempt(attempt, failure is not null).TakeNumberAsync(cancellationToken).ConfigureAwait(false);
+            if (next != 0) continue;
+            failure?.Throw();
+            return result;
+        }
+    }
+
+    // A first attempt may start on the caller's thread, which Dispose or the exit may later block.
+    private static Task<T> CallWithoutContext<T>(Func<Transaction, Task<T>> function, Transaction tx)
+    {
+        var context = SynchronizationContext.Current;
+        SynchronizationContext.SetSynchronizationContext(null);
+        try
+        {
+            return function(tx);
+        }
+        finally
+        {
+            SynchronizationContext.SetSynchronizationContext(context);
+        }
+    }
+
+    private async Task HandleClaim(NativeHandle consumer, byte[] claim, Func<Transaction, Message, Task> handler, TimeSpan? timeout)
+    {
+        async Task<bool> CallHandler(Transaction tx)
+        {
+            var taking = tillerkv_take_message(consumer, tx.Core.Handle, claim);
+            var messages = await taking.TakeResultAsync(CopyMessages, CancellationToken.None).ConfigureAwait(false);
+            foreach (var message in messages) await handler(tx, message).ConfigureAwait(false);
+            return true;
+        }
+        try
+        {
+            await RunAttempts(CallHandler, timeout, record: null, CancellationToken.None).ConfigureAwait(false);
+        }
+        catch (Exception error)
+        {
+            if (error is not TillerKvException { Code: ErrorCode.Closed }) ProcessExit.LogError("a handler of ConsumeAsync failed", error);
+            await tillerkv_release_claim(consumer, claim).TakeNumberAsync(CancellationToken.None).ConfigureAwait(false);
+        }
+    }
+
+    private static class ResultType<T>
+    {
+        public static readonly bool IsAsynchronous =
+            typeof(T).GetMember("GetAwaiter").Length + typeof(T).GetMember("GetAsyncEnumerator").Length > 0;
+    }
+}

@@ -1,0 +1,3 @@
+module tillerkv
+
+go 1.19

@@ -1,0 +1,95 @@
+// Usage: scenarios ADDRESSES
+// Uses the parts of the C API that the Go and C# clients do not, and adds 21 to the key "count".
+#undef NDEBUG
+#include <assert.h>
+#include <poll.h>
+#include <string.h>
+#include <tillerkv/tillerkv_c.h>
+
+static tillerkv_bytes view_text(const char* text) { return (tillerkv_bytes){text, strlen(text)}; }
+
+static uint64_t take_number(tillerkv_future* future) {
+  const tillerkv_result result = *tillerkv_wait_for_result(future);
+  assert(result.error == NULL);
+  tillerkv_free_future(future);
+  return result.number;
+}
+
+static void expect_error(tillerkv_error* error, uint32_t code) {
+  assert(error != NULL && error->code == code);
+  tillerkv_free_error(error);
+}
+
+static void expect_failed_future(tillerkv_future* future, uint32_t code) {
+  const tillerkv_error* error = tillerkv_wait_for_result(future)->error;
+  assert(error != NULL && error->code == code);
+  tillerkv_free_future(future);
+}
+
+static bool add_one(tillerkv_handle tx, void* must_fail) {
+  return tillerkv_add(tx, view_text("count"), 1) == NULL && must_fail == NULL;
+}
+
+static tillerkv_handle begin_addition(tillerkv_handle db) {
+  const tillerkv_handle tx = take_number(tillerkv_begin(db, false, 0));
+  assert(add_one(tx, NULL));
+  return tx;
+}
+
+static void check_handles(tillerkv_handle db) {
+  const tillerkv_handle tx = begin_addition(db);
+  expect_error(tillerkv_clear(db, view_text("count")), TILLERKV_INVALID_ARGUMENT);
+  expect_failed_future(tillerkv_list_leases(tx, 0), TILLERKV_INVALID_ARGUMENT);
+  tillerkv_release_handle(tx);
+  tillerkv_release_handle(tx);
+  expect_failed_future(tillerkv_commit(tx, NULL, 0), TILLERKV_CLOSED);
+  expect_error(tillerkv_run(0, add_one, NULL, 0, 0), TILLERKV_CLOSED);
+}
+
+static void check_unretrieved_read(tillerkv_handle db) {
+  const tillerkv_handle tx = begin_addition(db);
+  tillerkv_notifier* notifier = tillerkv_create_notifier();
+  tillerkv_future* read = tillerkv_get(tx, view_text("other"), false);
+  if (tillerkv_request_notification(read, notifier, 7)) {
+    struct pollfd request = {.fd = tillerkv_get_notifier_descriptor(notifier), .events = POLLIN};
+    uint64_t tokens[2];
+    assert(poll(&request, 1, -1) == 1);
+    assert(tillerkv_take_notifications(notifier, tokens, 2, false) == 1 && tokens[0] == 7);
+  }
+  expect_failed_future(tillerkv_commit(tx, NULL, 0), TILLERKV_INVALID_ARGUMENT);
+  tillerkv_free_future(read);
+  tillerkv_free_notifier(notifier);
+  tillerkv_release_handle(tx);
+}
+
+static void check_malformed_tuples(void) {
+  const tillerkv_element elements[] = {{.kind = TILLERKV_ELEMENT_TUPLE, .integer = 1},
+                                       {.kind = TILLERKV_ELEMENT_TUPLE, .integer = -1},
+                                       {.kind = TILLERKV_ELEMENT_UUID},
+                                       {.kind = 99}};
+  for (size_t index = 0; index < sizeof(elements) / sizeof(*elements); ++index) {
+    expect_failed_future(tillerkv_pack_tuple(&elements[index], 1), TILLERKV_INVALID_ARGUMENT);
+  }
+}
+
+// The exit must finish these commits, and report the one that fails.
+static void discard_commits(tillerkv_handle db) {
+  for (int index = 0; index < 21; ++index) {
+    const tillerkv_handle tx = begin_addition(db);
+    if (index == 0) tillerkv_invalidate_transaction(tx, view_text("unseen reason"));
+    tillerkv_free_future(tillerkv_commit(tx, NULL, 0));
+    tillerkv_release_handle(tx);
+  }
+}
+
+int main(int argc, char** argv) {
+  assert(argc == 2);
+  const tillerkv_handle db = take_number(tillerkv_connect(view_text(argv[1]), (tillerkv_connect_options){0}));
+  assert(tillerkv_run(db, add_one, NULL, 0, 0) == NULL);
+  expect_error(tillerkv_run(db, add_one, "fail", 0, 0), TILLERKV_APPLICATION_ERROR);
+  check_handles(db);
+  check_unretrieved_read(db);
+  check_malformed_tuples();
+  discard_commits(db);
+  return 0;
+}

@@ -1,0 +1,34 @@
+"""The Go and C# drivers of tests/conformance cover the operations of the C API. This covers the rest."""
+
+import re
+import subprocess
+
+from process_support import ROOT, TIMEOUT_SECONDS
+
+LIBRARY_DIRECTORY = ROOT / "build/release/lib"
+HEADER = (ROOT / "include/tillerkv/tillerkv_c.h").read_text()
+
+
+def test_scenarios_leak_nothing_and_the_exit_finishes_their_commits(db, shared_cluster, tmp_path):
+    program = tmp_path / "scenarios"
+    options = ["-std=c99", "-pedantic", "-Wall", "-Wextra", "-Werror", "-fsanitize=leak", "-I", ROOT / "include"]
+    options += ["-L", LIBRARY_DIRECTORY, f"-Wl,-rpath,{LIBRARY_DIRECTORY}", "-ltillerkv"]
+    subprocess.run(["gcc", ROOT / "tests/c/scenarios.c", *options, "-o", program], check=True)
+    result = subprocess.run([program, shared_cluster.addresses], capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert (result.returncode, result.stderr.count(b"unseen reason")) == (0, 1), result.stderr
+    assert db.snapshot().get(b"count") == (21).to_bytes(8, "little")
+
+
+def test_library_exports_exactly_the_functions_of_the_header():
+    symbols = subprocess.check_output(["nm", "-D", "--defined-only", "-j", LIBRARY_DIRECTORY / "libtillerkv.so"])
+    assert set(symbols.decode().split()) == set(re.findall(r"(tillerkv_\w+)\(", HEADER))
+
+
+def test_every_language_has_each_error_code():
+    codes = re.findall(r"^  (\w+) = (\d+),", (ROOT / "include/tillerkv/error.h").read_text(), re.MULTILINE)
+    assert codes
+    for name, number in codes:
+        assert f"TILLERKV_{name.upper()} = {number}," in HEADER
+        assert f"C.TILLERKV_{name.upper()}\n" in (ROOT / "bindings/go/errors.go").read_text()
+        enumerator = f"{name.title().replace('_', '')} = {number},"
+        assert enumerator in (ROOT / "bindings/dotnet/TillerKvException.cs").read_text()

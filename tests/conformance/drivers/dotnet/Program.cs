@@ -1,0 +1,98 @@
+// The driver for the C# package. ../../remote_client.py describes the protocol.
+using System.Collections;
+using System.Collections.Concurrent;
+using System.Globalization;
+using System.Runtime.CompilerServices;
+using System.Text.Json;
+using System.Text.Json.Nodes;
+
+internal sealed class FunctionFailedException : Exception;
+
+internal static class Program
+{
+    public static readonly ConcurrentDictionary<int, object> Objects = new() { [0] = "module" };
+    // By request ID: takes whether the running transaction function has failed.
+    private static readonly ConcurrentDictionary<int, TaskCompletionSource<bool>> FunctionResults = [];
+    private static int lastObjectIndex;
+
+    public static async Task CallFunction(int id, Transaction tx, Message? message)
+    {
+        var hasFailed = FunctionResults[id] = new(TaskCreationOptions.RunContinuationsAsynchronously);
+        SendReply(new { id, call = EncodeValue(tx), message = EncodeValue(message) });
+        if (await hasFailed.Task) throw new FunctionFailedException();
+    }
+
+    private static void Main()
+    {
+        using var input = new StreamReader(Console.OpenStandardInput(), bufferSize: 1 << 16);
+        while (input.ReadLine() is { } line)
+        {
+            var request = JsonNode.Parse(line)!;
+            var id = (int)request["id"]!;
+            if (request["has_failed"] is { } hasFailed) FunctionResults[id].SetResult((bool)hasFailed);
+            else ServeRequest(new(id, (string)request["method"]!, new(request["arguments"])), Objects[(int)request["target"]!]);
+        }
+    }
+
+    // An unexpected exception ends the process.
+    private static async void ServeRequest(Request request, object target)
+    {
+        try
+        {
+            SendReply(new { id = request.Id, result = EncodeValue(await request.CallMethod(target)) });
+        }
+        catch (FunctionFailedException)
+        {
+            SendReply(new { id = request.Id, has_failed = true });
+        }
+        catch (TillerKvException error)
+        {
+            SendReply(new { id = request.Id, error = EncodeError(error) });
+        }
+    }
+
+    private static void SendReply(object reply) => Console.WriteLine(JsonSerializer.Serialize(reply));
+
+    private static object? EncodeValue(object? value) => value switch
+    {
+        null or bool or int or double => value,
+        byte[] bytes => new { bytes = Convert.ToHexString(bytes) },
+        Bytes bytes => EncodeValue(bytes.Span.ToArray()),
+        ulong or long => new { @int = Convert.ToString(value, CultureInfo.InvariantCulture) },
+        Enum name => JsonNamingPolicy.SnakeCaseLower.ConvertName(name.ToString()),
+        TillerKvException error => new { error_value = EncodeError(error) },
+        LeaseRecord(var id, var name, var content, var isLive) => new { lease_record = EncodeValue((id, name, content, isLive)) },
+        Row row => EncodeValue((row.Key, row.Value)),
+        KeyRange range => EncodeValue((range.Begin, range.End)),
+        CommitId id => EncodeValue((id.ClientId, id.Sequence)),
+        Outcome outcome => EncodeValue((outcome.IsCommitted, outcome.Version)),
+        ReadResult result => EncodeValue((result.Values, result.Ranges)),
+        Message message => EncodeValue((message.Value, message.MessageId, message.AttemptCount)),
+        SessionResult result => EncodeValue((result.ClientId, result.Session ?? (object?)result.Error)),
+        SessionEvent(var session, var kind) => EncodeValue((session, kind)),
+        Statistics(var attempts, var commits, var aborts, var unknownOutcomes, var resends, var connections) =>
+            EncodeValue((attempts, commits, aborts, unknownOutcomes, resends, connections)),
+        ITuple fields => EncodeValue(Enumerable.Range(0, fields.Length).Select(index => fields[index])),
+        IEnumerable elements => elements.Cast<object>().Select(EncodeValue).ToArray(),
+        _ => EncodeObject(value),
+    };
+
+    private static object EncodeObject(object value)
+    {
+        var index = Interlocked.Increment(ref lastObjectIndex);
+        Objects[index] = value;
+        return new { @object = index, @class = value.GetType().Name.Replace("Timed", "") };
+    }
+
+    private static object EncodeError(TillerKvException error) => new
+    {
+        message = error.Message,
+        code = EncodeValue(error.Code),
+        is_retryable = error.IsRetryable,
+        client_id = EncodeValue(error.CommitId?.ClientId),
+        sequence = EncodeValue(error.CommitId?.Sequence),
+        version = EncodeValue(error.Version),
+        owner = EncodeValue(error.Owner),
+        conflict_range = EncodeValue(error.ConflictRange),
+    };
+}

@@ -1,0 +1,145 @@
+// Usage: Scenarios ADDRESSES NAME
+// What is particular to C#: cancellation, unawaited tasks, garbage collection and the exit. See test_dotnet_client.py.
+using System.Diagnostics;
+using System.Runtime.CompilerServices;
+
+#pragma warning disable CA2012 // Several scenarios discard a ValueTask on purpose.
+
+internal sealed class Scenarios(string addresses)
+{
+    private readonly Database db = Database.Connect(addresses);
+
+    public async Task CancelAtRandomTimes()
+    {
+        var commitCount = 0;
+        async Task RunWorker(TransactionSource source, int seed)
+        {
+            var generator = new Random(seed);
+            for (var index = 0; index < 100; ++index)
+            {
+                using var cancellation = new CancellationTokenSource();
+                var record = new RunRecord();
+                var call = source.RunAsync(ReadAndAdd, record: record, cancellationToken: cancellation.Token).AsTask();
+                Thread.SpinWait(1 << generator.Next(17));
+                cancellation.Cancel();
+                await Task.WhenAny(call);
+                var error = (TillerKvException?)call.Exception?.InnerException;
+                Trace.Assert(error is null || (error.Code == ErrorCode.UnknownOutcome && error.CommitId == record.CommitId), $"{error}");
+                Trace.Assert(record.IsCommitted == (error is null ? !call.IsCanceled : null));
+                if (record.IsCommitted ?? (await db.GetOutcomeAsync(record.CommitId!)).IsCommitted) Interlocked.Increment(ref commitCount);
+            }
+        }
+        var session = await OpenCachedSession(db);
+        await Task.WhenAll(RunWorker(db, 1), RunWorker(db, 2), RunWorker(session, 3), RunWorker(session, 4));
+        Console.Write(commitCount);
+    }
+
+    public async Task MakeMistakes()
+    {
+        await ExpectError<TillerKvException>(() => db.RunAsync(tx =>
+        {
+            AddOne(tx);
+            ExpectError<ArgumentException>(() => new(Task.Run(() => tx.Set("sword", (byte[])null!)))).Wait();
+        }));
+        await ExpectError<ArgumentException>(() => db.RunAsync(tx => tx.Add("\ud800", 1)));
+        await ExpectError<ArgumentException>(async () => await await db.RunAsync(tx => new ValueTask(ReadAndAdd(tx))));
+        await ExpectError<ArgumentException>(() => db.RunAsync(new Action<Transaction>(async tx => await ReadAndAdd(tx))));
+        using var cancellation = new CancellationTokenSource();
+        var addAndCancel = (Action<Transaction>)AddOne + (_ => cancellation.Cancel());
+        await ExpectError<OperationCanceledException>(() => db.RunAsync(addAndCancel, cancellationToken: cancellation.Token));
+    }
+
+    // No server has the address, so the read is in progress when the function returns.
+    public async Task LeaveReadUnawaited()
+    {
+        var error = await ExpectError<TillerKvException>(() => db.RunAsync(tx => { _ = ReadAndAdd(tx); }));
+        Trace.Assert(error.Message.Contains("await every read"), error.Message);
+    }
+
+    public async Task WriteAfterTheFunction()
+    {
+        var retained = await db.RunAsync(tx => tx);
+        await ExpectError<TillerKvException>(() => new(ReadAndAdd(retained)));
+    }
+
+    public async Task ReturnWithUnawaitedCalls()
+    {
+        await StartCallsAndDropDatabase(addresses);
+        GC.Collect();
+        GC.WaitForPendingFinalizers();
+    }
+
+    public async Task ExitWithUnawaitedCalls()
+    {
+        await StartCallsAndDropDatabase(addresses);
+        Environment.Exit(0);
+    }
+
+    public Task DisposeOnABlockedContext()
+    {
+        SynchronizationContext.SetSynchronizationContext(new BlockedContext());
+        for (var index = 0; index < 20; ++index) _ = db.RunAsync(ReadAndAdd);
+        db.Dispose();
+        return Task.CompletedTask;
+    }
+
+    public async Task WriteInAnExitHandler()
+    {
+        await db.RunAsync(AddOne);
+        AppDomain.CurrentDomain.ProcessExit += (_, _) => db.RunAsync(ReadAndAdd).AsTask().Wait();
+    }
+
+    public async Task LeaveFailureUnseen()
+    {
+        _ = db.RunAsync(tx => tx.Clear(new byte[] { 0xff }));
+        await db.CloseAsync();
+    }
+
+    public static Task PackTuples()
+    {
+        var packed = TupleKey.Pack("a", 17, (-1, true), Guid.Parse("00010203-0405-0607-0809-0a0b0c0d0e0f"));
+        Console.Write(Convert.ToHexString(packed));
+        Trace.Assert(TupleKey.GetPrefixRange(1) == new KeyRange(new byte[] { 0x15, 1, 0 }, new byte[] { 0x15, 1, 0xff }));
+        return Task.CompletedTask;
+    }
+
+    private static Task Main(string[] arguments) =>
+        (Task)typeof(Scenarios).GetMethod(arguments[1])!.Invoke(new Scenarios(arguments[0]), [])!;
+
+    private static void AddOne(Transaction tx) => tx.Add("count", 1);
+
+    private static async Task ReadAndAdd(Transaction tx)
+    {
+        await tx.GetAsync("~uncached");
+        AddOne(tx);
+    }
+
+    private static Task<Session> OpenCachedSession(Database database) =>
+        database.OpenSessionAsync("scenario", new() { CacheRanges = [KeyRange.FromPrefix("count")] });
+
+    [MethodImpl(MethodImplOptions.NoInlining)]
+    private static async Task StartCallsAndDropDatabase(string addresses)
+    {
+        var session = await OpenCachedSession(Database.Connect(addresses));
+        for (var index = 0; index < 20; ++index) _ = session.RunAsync(ReadAndAdd);
+    }
+
+    private static async Task<T> ExpectError<T>(Func<ValueTask> call) where T : Exception
+    {
+        try
+        {
+            await call();
+        }
+        catch (T error)
+        {
+            return error;
+        }
+        throw new InvalidOperationException($"expected {typeof(T)}");
+    }
+
+    /// <summary>Never runs a continuation, as when the thread of a game loop is blocked.</summary>
+    private sealed class BlockedContext : SynchronizationContext
+    {
+        public override void Post(SendOrPostCallback d, object? state) { }
+    }
+}

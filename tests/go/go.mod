@@ -1,0 +1,7 @@
+module client_test
+
+go 1.19
+
+require tillerkv v0.0.0
+
+replace tillerkv => ../../bindings/go
