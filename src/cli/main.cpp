@@ -17,19 +17,33 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", TILLERKV_VERSION);
   app.option_defaults()->always_capture_default()->take_last();
   app.require_subcommand(0, 1);
-  for (const auto add_command : {add_cluster_command,     add_status_command,
-                                 add_get_command,         add_set_command,
-                                 add_clear_command,       add_scan_command,
-                                 add_outcome_command,     add_node_command,
-                                 add_table_command,       add_create_cluster_id_command,
-                                 add_init_command,        add_certificates_command,
-                                 add_wait_command,        add_trust_command,
-                                 add_shards_command,      add_scrub_command,
-                                 add_maintenance_command, add_drain_command,
-                                 add_replace_log_command, add_resize_log_command,
-                                 add_upgrade_command,     add_backup_command,
-                                 add_restore_command,     add_import_command,
-                                 add_chaos_command,       tillerkv::add_bench_command}) {
+  for (const auto add_command : {add_cluster_command,
+                                 add_status_command,
+                                 add_get_command,
+                                 add_set_command,
+                                 add_clear_command,
+                                 add_scan_command,
+                                 add_changes_command,
+                                 add_outcome_command,
+                                 add_node_command,
+                                 add_table_command,
+                                 add_create_cluster_id_command,
+                                 add_init_command,
+                                 add_certificates_command,
+                                 add_wait_command,
+                                 add_trust_command,
+                                 add_shards_command,
+                                 add_scrub_command,
+                                 add_maintenance_command,
+                                 add_drain_command,
+                                 add_replace_log_command,
+                                 add_resize_log_command,
+                                 add_upgrade_command,
+                                 add_backup_command,
+                                 add_restore_command,
+                                 add_import_command,
+                                 add_chaos_command,
+                                 tillerkv::add_bench_command}) {
     add_command(app);
   }
   add_tls_options(app);

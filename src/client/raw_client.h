@@ -16,6 +16,7 @@ class RawClient {
   RawClient(Database database, Timeout timeout) : database_(std::move(database)), timeout_(timeout) {}
 
   std::shared_ptr<ClientCore> get_core() const;
+  Timeout get_timeout() const { return timeout_; }
   // A reply with an error yields that error.
   Future<proto::CommitReply> send_commit(proto::CommitRequest request) const;
   // Yields a version that includes every commit acknowledged before the call. It is the last version of a batch, so the

@@ -79,6 +79,9 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
       return {};
     case proto::Message::kSubscriptionRequest:
       return subscriptions_.handle_request(id, message.subscription_request());
+    case proto::Message::kLogPageRequest:
+      log_pages_.handle_request(id, channel, message.log_page_request());
+      return {};
     case proto::Message::kPinRequest:
       return relay_pins(message, store_.get_row_reader());
     case proto::Message::kNodeStatusRequest:

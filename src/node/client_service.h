@@ -5,6 +5,7 @@
 
 #include "node/admission_queue.h"
 #include "node/commit_forwarder.h"
+#include "node/log_page_service.h"
 #include "node/read_limiter.h"
 #include "node/status_service.h"
 #include "node/subscription_service.h"
@@ -51,6 +52,7 @@ class ClientService {
   WatchService watches_{loop_, store_.get_watch_source(), store_.get_lease(), channels_, authenticator_};
   ReadLimiter read_limiter_{loop_, channels_, store_.get_row_reader()};
   SubscriptionService subscriptions_{store_, channels_, authenticator_};
+  LogPageService log_pages_{store_, channels_, known_point_, authenticator_};
   proto::Message node_list_;
   AdmissionQueue delayed_reads_;
   AdmissionWindow admission_window_;

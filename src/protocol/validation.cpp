@@ -195,6 +195,10 @@ Result<void> validate_transaction_size(const TransactionSize& size) {
   return validate_count("read range", size.read_range_count, kMaxReadRangeCount);
 }
 
+Result<void> validate_log_range(std::string_view begin, std::string_view end, Role role) {
+  return validate_range_below(begin, end, role >= Role::admin ? kKeySpaceEnd : kSystemKeyBegin);
+}
+
 Result<void> validate_read_request(const proto::ReadRequest& request, Role role) {
   const std::string_view limit_key = role >= Role::admin ? kKeySpaceEnd : kSystemKeyBegin;
   ByteReader keys(request.keys());

@@ -79,6 +79,7 @@ inline bool is_membership_request(const proto::CommitRequest& request) {
 
 // System rows other than generation rows are readable only with Role::admin.
 Result<void> validate_read_request(const proto::ReadRequest& request, Role role);
+Result<void> validate_log_range(std::string_view begin, std::string_view end, Role role);
 Role get_required_role(const proto::CommitRequest& request);
 Result<void> validate_role(Role role, Role required_role);
 Result<void> validate_commit_request(const proto::CommitRequest& request, Role role);

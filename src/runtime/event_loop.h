@@ -33,7 +33,8 @@ enum class Service : std::uint8_t {
   admin = 6,
   follower = 7,
   staging = 8,
-  repair = 9
+  repair = 9,
+  feed = 10
 };
 
 // What an outgoing connection waits for. The handshake timeout of the host bounds all of it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -67,6 +68,23 @@ class FencedLog {
   virtual std::optional<WriteFailure> find_write_failure() const { return std::nullopt; }
 };
 
+struct LogPageQuery {
+  // The keys in [begin, end).
+  std::string begin;
+  std::string end;
+  Version after_version = 0;
+  Version until_version = 0;  // The page ends with the record that holds this version.
+};
+
+struct EncodedLogPage {
+  // The committed records that touch the keys, and whose last version is in (after_version, version]. Each has only the
+  // mutations of those keys, with client IDs and annotations.
+  std::vector<std::string> records;
+  Version version = 0;               // The last version of a record, or after_version.
+  std::uint64_t commit_time_ms = 0;  // At `version`; 0 if unknown.
+  CommitPoint known_point;           // Committed. It includes `version`, unless that is after_version.
+};
+
 // The log as any node reads it. It needs no lease holder.
 class LogReader {
  public:
@@ -93,6 +111,12 @@ class LogReader {
   // they start with a gap, about `tail_bytes` before the end.
   virtual void follow_log(Listener& listener, std::uint64_t next_index, std::size_t tail_bytes) = 0;
   virtual void stop_following() = 0;
+
+  // May move from `page`.
+  using PageCallback = std::move_only_function<void(Result<EncodedLogPage>& page)>;
+  // Calls `callback` once, with a page of bounded size. An empty one waits briefly for a commit, unless it reaches
+  // until_version. Fails with `transaction_too_old` if records after after_version are trimmed, or with `unavailable`.
+  virtual void read_page(LogPageQuery query, PageCallback callback) = 0;
 };
 
 }  // namespace tillerkv

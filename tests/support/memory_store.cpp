@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "common/logging.h"
+#include "protocol/record_splitter.h"
 #include "protocol/rows.h"
 #include "protocol/subscriptions.h"
 
@@ -199,7 +200,9 @@ class MemoryLease : public Lease, public Administration, private FencedLog {
 class MemoryLogReader : public LogReader {
  public:
   MemoryLogReader(MemoryDatabase& database, EventLoop& loop)
-      : database_(database), observer_(database, loop, [this] { deliver_records(); }) {}
+      : database_(database),
+        observer_(database, loop, [this] { deliver_records(); }),
+        page_timer_(loop.create_timer([this] { deliver_pages(); })) {}
 
   CommitPoint get_commit_point() const override { return database_.get_commit_point(); }
   void follow_log(Listener& listener, std::uint64_t next_index, std::size_t tail_bytes) override {
@@ -209,8 +212,34 @@ class MemoryLogReader : public LogReader {
     database_.notify_stores();
   }
   void stop_following() override { listener_ = nullptr; }
+  void read_page(LogPageQuery query, PageCallback callback) override {
+    page_requests_.emplace_back(std::move(query), std::move(callback));
+    if (!page_timer_->is_pending()) page_timer_->start(10ms);
+  }
 
  private:
+  EncodedLogPage create_page(const LogPageQuery& query) const {
+    const RecordFilter filter{.ranges = std::vector{KeyRange{query.begin, query.end}}, .keeps_commit_metadata = true};
+    RecordSplitter splitter({&filter});
+    EncodedLogPage page{.version = query.after_version, .known_point = get_commit_point()};
+    for (const LogRecordPtr& record : database_.records) {
+      if (page.version >= std::min(record->get_header().last_version, query.until_version)) continue;
+      page.version = record->get_header().last_version;
+      page.commit_time_ms = record->get_header().commit_time_ms;
+      for (const RecordSplitter::Part& part : splitter.split_entries(record->get_entries(), /*is_selected=*/{true})) {
+        page.records.push_back(record->encode_with_entries(part.entries));
+      }
+    }
+    return page;
+  }
+
+  void deliver_pages() {
+    for (auto& [query, callback] : std::exchange(page_requests_, {})) {
+      Result<EncodedLogPage> page = create_page(query);
+      callback(page);
+    }
+  }
+
   void deliver_records() {
     if (listener_ && next_index_ == 0) {
       auto base = database_.records.end() - 1;
@@ -231,6 +260,8 @@ class MemoryLogReader : public LogReader {
   std::uint64_t next_index_ = 0;
   std::size_t tail_bytes_ = 0;
   ChangeObserver observer_;
+  std::vector<std::pair<LogPageQuery, PageCallback>> page_requests_;
+  std::unique_ptr<Timer> page_timer_;
 };
 
 class MemoryRowReader : public RowReader {

@@ -24,6 +24,7 @@ void add_get_command(CLI::App& app);
 void add_set_command(CLI::App& app);
 void add_clear_command(CLI::App& app);
 void add_scan_command(CLI::App& app);
+void add_changes_command(CLI::App& app);
 void add_outcome_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);

@@ -242,7 +242,8 @@ Result<void> NodeConnections::handle_message(ConnectionId id, proto::Message& me
     return {};
   }
   // A message that the node sends by itself does not show that it receives.
-  const bool is_answer = message.has_ping() || message.has_read_reply() || message.has_commit_reply();
+  const bool is_answer =
+      message.has_ping() || message.has_read_reply() || message.has_commit_reply() || message.has_log_page_reply();
   if (is_answer && id == active_id_) handlers_.handle_answer(message.ping().id());
   if (message.has_ping()) return {};
   const std::shared_ptr<void> owner = owner_.lock();

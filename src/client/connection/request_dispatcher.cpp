@@ -164,6 +164,8 @@ void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
     read.set_id(id);
     read.set_timeout_ms(to_milliseconds(std::min(hold, kMaxReadHold)));
     *read.mutable_known_point() = known_point_;
+  } else if (request.message.has_log_page_request()) {
+    request.message.mutable_log_page_request()->set_id(id);
   } else {
     proto::CommitRequest& commit = *request.message.mutable_commit_request();
     commit.set_id(id);
@@ -204,6 +206,7 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
     watches_.handle_reply(connection_id, message.watch_reply());
     return {};
   }
+  if (message.has_log_page_reply()) return handle_log_page(connection_id, message);
   const bool is_read = message.has_read_reply();
   if (!is_read && !message.has_commit_reply()) return reject_message(message);
   const proto::ReadReply& read = message.read_reply();
@@ -230,6 +233,21 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
     if (!is_hedge_success) report_success(request, connection_id);
     finish_request(id, &message, std::nullopt);
   }
+  return {};
+}
+
+Result<void> RequestDispatcher::handle_log_page(ConnectionId connection_id, proto::Message& message) {
+  const proto::LogPageReply& reply = message.log_page_reply();
+  advance_known_point(reply.known_point());
+  const auto entry = requests_.find(reply.id());
+  if (entry == requests_.end() || entry->second.connection_id != connection_id) return {};
+  if (!entry->second.message.has_log_page_request()) return reject_message(message);
+  if (!reply.has_error()) {
+    finish_request(reply.id(), &message, std::nullopt);
+    return {};
+  }
+  if (decode_error(reply.error()).code == ErrorCode::unavailable) selector_.report_isolation();
+  handle_error_reply(reply.id(), entry->second, message, reply.error());
   return {};
 }
 

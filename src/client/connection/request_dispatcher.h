@@ -27,8 +27,8 @@ struct Response {
   bool may_have_committed;
 };
 
-// Delivers read and commit requests to a node. Sends the same request again after a lost connection or a refusal, until
-// it has a final reply or its deadline has passed.
+// Delivers read, commit and log page requests to a node. Sends the same request again after a lost connection or a
+// refusal, until it has a final reply or its deadline has passed.
 class RequestDispatcher {
  public:
   using Callback = std::move_only_function<void(Response&)>;
@@ -77,6 +77,7 @@ class RequestDispatcher {
   void send_hedges();
   void send_hedge(const Request& request);
   Result<void> handle_reply(ConnectionId connection_id, proto::Message& message);
+  Result<void> handle_log_page(ConnectionId connection_id, proto::Message& message);
   void handle_error_reply(std::uint64_t id, Request& request, proto::Message& reply, const proto::Error& wire_error);
   bool should_resend(const Request& request, ErrorCode code) const;
   void handle_activation();

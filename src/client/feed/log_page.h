@@ -10,6 +10,8 @@
 
 namespace tillerkv::client {
 
+struct Response;
+
 struct LogQuery {
   // A range that extends beyond kSystemKeyBegin needs the role that reading system rows needs.
   KeyRange range = {"", std::string(kKeySpaceEnd)};
@@ -35,7 +37,10 @@ struct LogPage {
 // Yields the next page, of about 1 MiB or one record, as soon as it has a record. Otherwise it yields an empty one
 // after about 100 ms, whose version may be after_version. It keeps no state, needs no leader, and retries within the
 // timeout of `client`. Fails with transaction_too_old if the log no longer holds the records after after_version.
-Future<LogPage> read_log_page(RawClient client, LogQuery query);
+Future<LogPage> read_log_page(const RawClient& client, const LogQuery& query);
+// Its two halves, for a caller that submits the request itself.
+proto::Message encode_log_query(const LogQuery& query);
+Result<LogPage> decode_log_page(Response& response);
 
 // Appends the commits of `record` that `query` selects, clipped to its range. Omits system mutations.
 void append_changes(const LogRecord& record, const LogQuery& query, std::vector<Change>& changes);

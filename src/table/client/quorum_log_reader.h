@@ -8,6 +8,7 @@
 #include "table/client/lease/election.h"
 #include "table/client/lease/tail_fetcher.h"
 #include "table/client/log_follower.h"
+#include "table/client/log_page_router.h"
 #include "table/client/table_row_reader.h"
 
 namespace tillerkv {
@@ -25,6 +26,9 @@ class QuorumLogReader : public LogReader {
   void add_known_point(const CommitPoint& point) override { discovery_.add_known_point(point); }
   void follow_log(Listener& listener, std::uint64_t next_index, std::size_t tail_bytes) override;
   void stop_following() override;
+  void read_page(LogPageQuery query, PageCallback callback) override {
+    pages_.read_page(std::move(query), std::move(callback));
+  }
 
   bool is_following() const { return follower_ != nullptr; }
   void add_commit_hint(const CommitPoint& point);
@@ -51,6 +55,7 @@ class QuorumLogReader : public LogReader {
   std::unique_ptr<LogFollower> follower_;
   std::uint64_t next_index_ = 0;  // Of the record that follower_ delivers next; 0 before its first base.
   std::optional<TailFetcher> tail_;
+  LogPageRouter pages_{loop_, discovery_};
 };
 
 }  // namespace tillerkv

@@ -60,6 +60,12 @@ std::uint64_t LogIndex::find_tail_start(std::uint64_t last_index, std::uint64_t 
   });
 }
 
+std::uint64_t LogIndex::find_record_after(Version version) const {
+  const auto entry =
+      std::ranges::upper_bound(entries_, version, {}, [](const Entry& entry) { return entry.header.last_version; });
+  return base_.index + 1 + (entry - entries_.begin());
+}
+
 void LogIndex::put_record(const LogRecordPtr& record, const TopologyPtr& topology) {
   const std::uint64_t index = record->get_header().index;
   CHECK_LT(base_.index, index);

@@ -34,6 +34,8 @@ class LogIndex {
   std::uint64_t get_first_cached_index() const { return first_cached_index_; }
   // Returns the lowest index, not below the base, after which at most `max_bytes` precede the end of `last_index`.
   std::uint64_t find_tail_start(std::uint64_t last_index, std::uint64_t max_bytes) const;
+  // Returns the index of the first record whose last version exceeds `version`, or the one after the last record.
+  std::uint64_t find_record_after(Version version) const;
 
   // Replaces the records from its index on. Requires: that index is above the base and leaves no gap.
   // `topology` is the one after the record. Recovery passes null, and calls resolve_topologies once it knows the base.

@@ -65,6 +65,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
                                             : channels_.send_message(id, message);
           },
           index_, disk_, commit_index_),
+      page_server_(host, loop, identity, std::bind_front(&LogReplica::load_chunk, this)),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       lease_(loop, channels_, options,
              {.handle_change = [this] { broadcaster_.schedule_notice(); },
@@ -329,6 +330,7 @@ Result<void> LogReplica::install_base(const proto::LogBase& base) {
   *state_.mutable_base() = base;
   save_state();
   publisher_.schedule_publication();
+  page_server_.notify_commit();
   return {};
 }
 
@@ -402,6 +404,7 @@ void LogReplica::advance_commit(std::uint64_t index) {
   if (!save_timer_->is_pending()) save_timer_->start(kSaveDelay);
   failed_epoch_count_ = 0;
   publisher_.schedule_publication();
+  page_server_.notify_commit();
 }
 
 void LogReplica::save_state() {
@@ -473,6 +476,26 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   reply.set_needs_verification((is_trusted() || (!is_verified_ && !is_verifying_)) && match_.verify_index == 0);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());
   return message;
+}
+
+void LogReplica::load_chunk(Version after_version, LogPageServer::ChunkCallback callback) {
+  LogPageServer::Chunk chunk{.newest_committed = index_.get_header(commit_index_)};
+  if (std::max(after_version, kGenesisPoint.version) < index_.get_base().last_version) {
+    chunk.records = make_error(ErrorCode::transaction_too_old,
+                               "after_version={} is too old: the log retains only the commits after version {}",
+                               after_version, index_.get_base().last_version);
+  }
+  const std::uint64_t first_index = index_.find_record_after(after_version);
+  if (!chunk.records || chunk.newest_committed.last_version <= after_version || first_index > commit_index_)
+    return callback(std::move(chunk));
+  publisher_.load_records(
+      first_index, commit_index_,
+      [first_index, chunk, callback = std::move(callback)](std::span<const LogRecordPtr> records) mutable {
+        chunk.records->assign(records.begin(), records.end());
+        if (records.empty())
+          chunk.records = make_error(ErrorCode::unavailable, "log record {} is unreadable", first_index);
+        callback(std::move(chunk));
+      });
 }
 
 void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) {

@@ -10,6 +10,7 @@
 #include "table/log/leader_tunnels.h"
 #include "table/log/lease_state.h"
 #include "table/log/log_disk.h"
+#include "table/log/log_page_server.h"
 #include "table/log/log_publisher.h"
 #include "table/log/log_recovery.h"
 #include "table/log/notice_broadcaster.h"
@@ -83,6 +84,7 @@ class LogReplica {
   void describe_replica(proto::LogStatus& status) const;
   void send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards);
   TopologyPtr describe_notice(proto::LogNotice& notice) const;
+  void load_chunk(Version after_version, LogPageServer::ChunkCallback callback);
   void save_state();
   void save_commit_point();
 
@@ -115,6 +117,7 @@ class LogReplica {
   ChannelServer channels_;
   FollowerHub follower_hub_;
   LogPublisher publisher_;
+  LogPageServer page_server_;
   RelaySender relay_sender_{loop_, identity_};
   ReorderBuffer reorder_buffer_{loop_, [this] { report_gap(); }};
   LeaderTunnels tunnels_{loop_, identity_, channels_};

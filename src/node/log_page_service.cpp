@@ -1,0 +1,82 @@
+#include "node/log_page_service.h"
+
+#include "protocol/conversions.h"
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+// Further requests get `overloaded`, and their clients repeat them.
+constexpr std::size_t kMaxPendingCountPerClient = 1024;
+constexpr std::size_t kMaxPendingCount = 8192;
+constexpr std::size_t kMaxUnsentBytes = std::size_t{8} << 20;
+
+}  // namespace
+
+void LogPageService::handle_request(ChannelId id, const Channel& channel, const proto::LogPageRequest& request) {
+  if (const Result<void> admission = admit_request(id, channel, request); !admission) {
+    return send_error(id, request.id(), admission.error());
+  }
+  ++pending_counts_[id];
+  ++total_pending_count_;
+  store_.get_log_reader().read_page(
+      {request.range().begin(), request.range().end(), request.after_version(), request.until_version()},
+      std::bind_front(&LogPageService::handle_page, this, id, request.id(), request.after_version()));
+}
+
+Result<void> LogPageService::admit_request(ChannelId id, const Channel& channel,
+                                           const proto::LogPageRequest& request) const {
+  RETURN_IF_ERROR(validate_log_range(request.range().begin(), request.range().end(), channel.get_peer_role()));
+  const std::size_t pending_count = pending_counts_.contains(id) ? pending_counts_.at(id) : 0;
+  if (pending_count >= kMaxPendingCountPerClient || total_pending_count_ >= kMaxPendingCount) {
+    return make_error(ErrorCode::overloaded, "the node serves {} change feeds, {} of them for this client",
+                      total_pending_count_, pending_count);
+  }
+  return check_delivery(channel, request.after_version());
+}
+
+Result<void> LogPageService::check_delivery(const Channel& channel, Version after_version) const {
+  const RestoreState restore = store_.get_administration().get_restore_state();
+  if (restore.is_in_progress()) return std::unexpected(restore.make_refusal());
+  if (after_version < restore.first_version) {
+    return make_error(ErrorCode::transaction_too_old, "after_version={} is below {}, at which the restore ended",
+                      after_version, restore.first_version);
+  }
+  if (channel.get_queued_bytes() <= kMaxUnsentBytes) return {};
+  return make_error(ErrorCode::overloaded, "{} reply bytes are unsent", channel.get_queued_bytes());
+}
+
+void LogPageService::handle_page(ChannelId id, std::uint64_t request_id, Version after_version,
+                                 Result<EncodedLogPage>& page) {
+  --total_pending_count_;
+  if (--pending_counts_.at(id) == 0) pending_counts_.erase(id);
+  Channel* channel = channels_.find_channel(id);
+  if (!channel) return;
+  if (!page) return send_error(id, request_id, page.error());
+  if (const Result<void> delivery = check_delivery(*channel, after_version); !delivery) {
+    return send_error(id, request_id, delivery.error());
+  }
+  // The majority may have later commits, which the client can get through another node.
+  if (page->version == after_version && !store_.get_lease().get_view().is_reachable) {
+    return send_error(id, request_id,
+                      format_error(ErrorCode::unavailable, "the node reaches no quorum of the log replicas"));
+  }
+  proto::Message message;
+  proto::LogPageReply& reply = *message.mutable_log_page_reply();
+  reply.set_id(request_id);
+  for (std::string& record : page->records) reply.add_records(std::move(record));
+  reply.set_version(page->version);
+  reply.set_commit_time_ms(page->commit_time_ms);
+  known_point_.advance_to(page->known_point);
+  authenticator_.encode_tagged_point(known_point_, *reply.mutable_known_point());
+  channel->send_message(message);
+}
+
+void LogPageService::send_error(ChannelId id, std::uint64_t request_id, const Error& error) const {
+  proto::Message message;
+  message.mutable_log_page_reply()->set_id(request_id);
+  encode_error(error, *message.mutable_log_page_reply()->mutable_error());
+  channels_.send_message(id, message);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,162 @@
+#include "table/log/log_page_server.h"
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 3s;
+// Bounds the messages of a consumer that keeps up, and the bytes of one that catches up to 500 MB/s.
+constexpr Duration kRoundInterval = 2ms;
+// The cursor of an idle range advances at this interval.
+constexpr Duration kEmptyPageDelay = 100ms;
+// Limits the pages that one chunk may fill, and those that a channel has not sent.
+constexpr std::size_t kMaxBufferedBytes = std::size_t{32} << 20;
+
+// Returns `record` with `entries`, and of its topology only the job that it publishes.
+std::string encode_page_record(const LogRecord& record, std::string_view entries) {
+  if (!record.changes_topology()) return record.encode_with_entries(entries);
+  const proto::ImportJob* job = record.find_publication();
+  if (!job) return LogRecord::create(record.get_header(), entries, nullptr)->get_bytes();
+  proto::Topology topology;
+  *topology.add_imports() = *job;
+  return LogRecord::create_difference(record.get_header(), proto::Topology(), topology, entries)->get_bytes();
+}
+
+}  // namespace
+
+LogPageServer::LogPageServer(Host& host, EventLoop& log_loop, const Identity& identity, ChunkLoader load_chunk)
+    : log_loop_(log_loop),
+      load_chunk_(std::move(load_chunk)),
+      loop_(host.create_loop("log-feed")),
+      round_timer_(loop_.create_timer([this] { start_round(); })),
+      reply_timer_(loop_.create_timer([this] { send_finished_pages(); })),
+      channels_(host, loop_, Service::feed, identity, kIdleTimeout, Role::server,
+                {.handle_message = [this](ChannelId id, Channel& /*channel*/, proto::Message& message) {
+                  return handle_message(id, message);
+                }}) {}
+
+void LogPageServer::notify_commit() {
+  if (std::exchange(needs_commit_notification_, false)) loop_.post([this] { schedule_round(); });
+}
+
+Result<void> LogPageServer::handle_message(ChannelId id, const proto::Message& message) {
+  const proto::LogPageRequest& query = message.log_page_request();
+  if (!message.has_log_page_request() || query.range().begin() > query.range().end()) return reject_message(message);
+  Request request{.channel_id = id,
+                  .filter = {.ranges = std::vector{KeyRange{query.range().begin(), query.range().end()}},
+                             .keeps_commit_metadata = true},
+                  .until_version = query.until_version(),
+                  .reply_time = loop_.get_time() + kEmptyPageDelay};
+  request.reply.set_id(query.id());
+  request.reply.set_version(query.after_version());
+  requests_.push_back(std::move(request));
+  schedule_round();
+  return {};
+}
+
+void LogPageServer::schedule_round() {
+  needs_round_ = true;
+  if (is_in_round_ || round_timer_->is_pending() || requests_.empty()) return;
+  round_timer_->start(std::max(Duration::zero(), next_round_time_ - loop_.get_time()));
+}
+
+void LogPageServer::start_round() {
+  is_in_round_ = true;
+  needs_round_ = false;
+  next_round_time_ = loop_.get_time() + kRoundInterval;
+  for (Request& request : requests_) request.is_due = true;
+  load_next_chunk();
+}
+
+void LogPageServer::load_next_chunk() {
+  std::optional<Version> lowest_version;
+  for (Request& request : requests_) {
+    const Channel* channel = channels_.find_channel(request.channel_id);
+    if (channel && channel->get_queued_bytes() > kMaxBufferedBytes) {
+      request.is_due = false;
+      needs_round_ = true;
+    }
+    if (request.is_due) lowest_version = std::min(lowest_version.value_or(UINT64_MAX), request.reply.version());
+  }
+  if (!lowest_version) {
+    is_in_round_ = false;
+    if (needs_round_) schedule_round();
+    return;
+  }
+  log_loop_.post([this, version = *lowest_version] {
+    needs_commit_notification_ = true;
+    load_chunk_(version, [this, version](Chunk chunk) {
+      loop_.post([this, version, chunk = std::move(chunk)] { handle_chunk(version, chunk); });
+    });
+  });
+}
+
+void LogPageServer::handle_chunk(Version after_version, const Chunk& chunk) {
+  const std::span<const LogRecordPtr> records = chunk.records ? *chunk.records : std::span<const LogRecordPtr>();
+  // The chunk answers the requests whose cursors are in [after_version, max_cursor].
+  Version max_cursor = chunk.records ? UINT64_MAX : after_version;
+  if (!records.empty()) max_cursor = records.back()->get_header().last_version - 1;
+  std::size_t chunk_bytes = 0;
+  for (const LogRecordPtr& record : records) chunk_bytes += record->get_bytes().size();
+
+  std::vector<Request*> group;
+  for (Request& request : requests_) {
+    proto::LogPageReply& reply = request.reply;
+    if (reply.version() < after_version || reply.version() > max_cursor) continue;
+    if (group.size() * chunk_bytes > kMaxBufferedBytes) break;
+    group.push_back(&request);
+    request.is_due = false;
+    request.is_scanned = true;
+    encode_point(chunk.newest_committed.get_point(), *reply.mutable_known_point());
+    if (!chunk.records) encode_error(chunk.records.error(), *reply.mutable_error());
+    if (reply.version() == chunk.newest_committed.last_version) {
+      reply.set_commit_time_ms(chunk.newest_committed.commit_time_ms);
+    }
+  }
+  if (!records.empty()) {
+    if (group.size() > 1) count_probe("log_chunk_shared_by_pages");
+    fill_pages(group, records);
+    needs_round_ |= records.back()->get_header().index < chunk.newest_committed.index;
+  }
+  send_finished_pages();
+  load_next_chunk();
+}
+
+void LogPageServer::fill_pages(std::span<Request* const> requests, std::span<const LogRecordPtr> records) {
+  std::vector<const RecordFilter*> filters;
+  for (const Request* request : requests) filters.push_back(&request->filter);
+  RecordSplitter splitter(filters);
+  std::vector<bool> is_selected(requests.size());
+  for (const LogRecordPtr& record : records) {
+    const RecordHeader& header = record->get_header();
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      proto::LogPageReply& reply = requests[index]->reply;
+      is_selected[index] = reply.version() < std::min(header.last_version, requests[index]->until_version);
+      if (!is_selected[index]) continue;
+      reply.set_version(header.last_version);
+      reply.set_commit_time_ms(header.commit_time_ms);
+    }
+    for (const auto& [index, entries] : splitter.split_entries(record->get_entries(), is_selected)) {
+      requests[index]->reply.add_records(encode_page_record(*record, entries));
+    }
+  }
+}
+
+void LogPageServer::send_finished_pages() {
+  const Instant now = loop_.get_time();
+  std::erase_if(requests_, [&](Request& request) {
+    proto::LogPageReply& reply = request.reply;
+    const bool is_finished = reply.has_error() || !reply.records().empty() ||
+                             reply.version() >= request.until_version || now >= request.reply_time;
+    if (!(is_finished && request.is_scanned) && channels_.find_channel(request.channel_id)) return false;
+    proto::Message message;
+    *message.mutable_log_page_reply() = std::move(reply);
+    channels_.send_message(request.channel_id, message);
+    return true;
+  });
+  const auto next = std::ranges::find_if(requests_, [&](const Request& request) { return request.reply_time > now; });
+  if (next != requests_.end()) reply_timer_->start(next->reply_time - now);
+}
+
+}  // namespace tillerkv
