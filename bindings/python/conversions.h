@@ -89,6 +89,8 @@ inline SessionOptions parse_session_options(double timeout, py::handle pipeline_
   return options;
 }
 
+// In change_feed.cpp.
+void define_change_feed(py::module_& module);
 // In ownership.cpp.
 void define_ownership(py::module_& module);
 

@@ -312,6 +312,7 @@ void define_module(py::module_& module) {
   define_transaction(module);
   define_database(module);
   define_ownership(module);
+  define_change_feed(module);
   define_run_record(module);
   define_queue_functions(module);
   define_tuple_functions(module);

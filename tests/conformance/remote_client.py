@@ -10,7 +10,8 @@ arrays, and handles {"object": index, "class": name}. For each call of its funct
 and waits until {"has_failed": bool} arrives. A failed function makes `run` reply {"has_failed": true}.
 
 A dictionary is an array of pairs, a LeaseRecord {"lease_record": fields}, and an error inside a result {"error_value":
-fields}. The method `next` of a stream returns null at its end.
+fields}. A Change is {"change": fields}, with five fields for each mutation, of which the unused ones are null.
+The method `next` of a stream or a change feed returns null at its end.
 
 `consume` calls its handler in the same way, with the further field "message".
 The module also has `repack`, which unpacks a tuple key and packs it again.
@@ -52,6 +53,9 @@ def encode_value(value):
 def decode_value(fields):
     if "lease_record" in fields:
         return tillerkv.LeaseRecord(*fields["lease_record"])
+    if "change" in fields:
+        *metadata, mutations = fields["change"]
+        return tillerkv.Change(*metadata, list(map(tillerkv.Mutation._make, mutations)))
     if "error_value" in fields:
         return create_error(fields["error_value"])
     if "bytes" in fields:

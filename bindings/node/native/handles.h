@@ -121,6 +121,8 @@ inline SessionOptions parse_session_options(Arguments arguments, std::size_t ind
 
 // In cached_snapshots.cpp.
 void add_cached_snapshot_functions(Exports& exports);
+// In change_feed.cpp.
+void add_change_feed_functions(Exports& exports);
 // In queues.cpp.
 void add_exit_functions(Napi::Env env, Exports& exports);
 void add_queue_functions(Exports& exports);

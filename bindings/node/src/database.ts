@@ -3,6 +3,7 @@ import { types } from "node:util";
 import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
 import { CachedCall } from "./cached_call";
 import { CachedSnapshot } from "./cached_snapshot";
+import { ChangeFeed } from "./change_feed";
 import { ClosedError, TillerKvError } from "./errors";
 import { trackCall } from "./exit_report";
 import { type Handle, native, type SessionArguments } from "./native";
@@ -13,7 +14,7 @@ import { Snapshot, Transaction, type Watch } from "./transaction";
 import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
 import type { LeaseOptions, LeaseRecord, ListSessionsOptions, OpenSessionsOptions, SessionEventKind } from "./types";
 import type { RunOptions, SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
-import type { ConsumeOptions, Message } from "./types";
+import type { ChangeFeedOptions, ConsumeOptions, Message } from "./types";
 
 type MessageHandler = (tx: Transaction, message: Message) => unknown;
 type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
@@ -232,6 +233,17 @@ export class Database extends TransactionSource {
     checkArgumentCount("snapshot", arguments.length, 1);
     checkOptions("snapshot", options, ["version", "allowStale", "timeoutMs"]);
     return new Snapshot(await native.snapshot(this.handle, options.version, options.allowStale, options.timeoutMs));
+  }
+
+  /**
+   * Yields each commit after `afterVersion` that wrote in [begin, end), once and in version order. Throws
+   * `TransactionTooOldError` if the log no longer holds the next one.
+   */
+  readChanges(begin: Bytes, end: Bytes, options: ChangeFeedOptions): ChangeFeed {
+    checkArgumentCount("readChanges", arguments.length, 3);
+    checkOptions("readChanges", options, ["afterVersion", "untilVersion", "timeoutMs"]);
+    const source = native.readChanges(this.handle, begin, end, options.afterVersion, options.untilVersion);
+    return new ChangeFeed(source, BigInt(options.afterVersion), options.timeoutMs ?? Infinity);
   }
 
   /** The outcome is final: an undecided sequence is aborted. */

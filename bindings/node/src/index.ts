@@ -1,4 +1,5 @@
 export { CachedSnapshot } from "./cached_snapshot";
+export { ChangeFeed } from "./change_feed";
 export { connect, Database, getPrefixRange, Session } from "./database";
 export * from "./errors";
 export { OwnerLease } from "./owner_lease";

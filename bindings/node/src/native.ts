@@ -20,6 +20,20 @@ export interface NativeStream<T> {
   close: () => void;
 }
 
+export interface PackedChanges {
+  /** For each change: version, commit time in ms and mutation count; then for each mutation its type and any delta. */
+  integers: BigInt64Array;
+  /** For each change: client ID and annotation; then for each mutation its key and any value or end. */
+  strings: PackedBuffers;
+  version: bigint;
+  isLast: boolean;
+}
+
+export interface NativeChangeFeed {
+  readBatch: (timeoutMs: number) => Promise<PackedChanges>;
+  close: () => void;
+}
+
 interface PackedReads {
   values: PackedBuffers;
   ranges: PackedBuffers[];
@@ -127,6 +141,7 @@ interface Native {
 
   connect(addresses: string, clusterId: string, tlsDirectory: string, cacheMemoryBytes?: Integer): Handle;
   snapshot(database: Handle, version?: Integer, allowStale?: boolean, timeoutMs?: number): Promise<Handle>;
+  readChanges(database: Handle, begin: Bytes, end: Bytes, after: Integer, until?: Integer): NativeChangeFeed;
   getOutcome(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<Outcome>;
   acknowledgeOutcomes(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<void>;
   getStatistics(database: Handle): Statistics;

@@ -162,3 +162,28 @@ export interface Statistics {
   resendCount: number;
   connectionCount: number;
 }
+
+export interface ChangeFeedOptions {
+  afterVersion: Integer;
+  /** The feed ends after this version. By default it never ends. */
+  untilVersion?: Integer;
+  /** Bounds the wait for each change. By default nothing does. */
+  timeoutMs?: number;
+}
+
+/** After an "import", read [key, end) at the version of its change. */
+export type Mutation =
+  | { type: "set"; key: Buffer; value: Buffer }
+  | { type: "clear"; key: Buffer }
+  | { type: "clear_range" | "import"; key: Buffer; end: Buffer }
+  | { type: "add" | "set_max" | "set_min"; key: Buffer; delta: bigint };
+
+/** One commit, clipped to the range of the feed. */
+export interface Change {
+  version: bigint;
+  /** Unix time in seconds. */
+  commitTime: number;
+  clientId: Buffer;
+  annotation: Buffer;
+  mutations: Mutation[];
+}

@@ -2,8 +2,9 @@
 
 from . import testing as testing  # noqa: F401
 from . import tuple as tuple  # noqa: F401
-from ._blocking import Database, OwnerLease, Session, Snapshot, Stream, Transaction, Watch, connect
+from ._blocking import ChangeFeed, Database, OwnerLease, Session, Snapshot, Stream, Transaction, Watch, connect
 from ._cached_snapshot import CachedSnapshot
+from ._change_feed import Change, Mutation
 from ._common import CommitId, Message, Outcome, Range, Statistics, get_prefix_range
 from ._errors import (
     AbortedError,
@@ -39,6 +40,8 @@ from ._run_record import RunRecord
 __all__ = [
     "AbortedError",
     "CachedSnapshot",
+    "Change",
+    "ChangeFeed",
     "ClosedError",
     "CommitId",
     "ConflictError",
@@ -50,6 +53,7 @@ __all__ = [
     "LeaseEndedError",
     "LeaseRecord",
     "Message",
+    "Mutation",
     "NoLeaderError",
     "OutOfSpaceError",
     "Outcome",

@@ -12,6 +12,7 @@ from typing import Self, TypeVar
 
 from . import _common, _native, _ownership, _reachability, _submission
 from ._call_group import CallGroup, manual_leases, process_calls
+from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun
@@ -303,6 +304,26 @@ class Stream(_ownership.StreamBase[_T]):
         return self._convert(self._elements.popleft())
 
 
+class ChangeFeed(ChangeFeedBase):
+    """The commits of a key range. It can continue after RequestTimeoutError."""
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Change:
+        if change := self._take_change():
+            return change
+        for read in self._iterate_reads():
+            try:
+                self._finish_read(read, wait_for(read))
+            except Error:
+                self._read = None
+                raise
+            if change := self._take_change():
+                return change
+        raise StopIteration
+
+
 class OwnerLease(_ownership.OwnerLeaseBase):
     """Its end fences all the sessions that it owns, in one commit. Its database keeps it until `close`."""
 
@@ -342,6 +363,15 @@ class Database(_TransactionSource, _common.DatabaseBase):
     ) -> Snapshot:
         """By default, includes every commit acknowledged before the call. The other two forms need no leader."""
         return Snapshot(self._database, self._database.snapshot(version, allow_stale, timeout).wait())
+
+    def read_changes(
+        self, begin: bytes, end: bytes, after_version: int, until_version: int | None = None, timeout: float = math.inf
+    ) -> ChangeFeed:
+        """Yields each commit in (after_version, until_version] that wrote in [begin, end), once and in version order.
+
+        Raises TransactionTooOldError if the log no longer holds the next one. `timeout` bounds the wait for each.
+        """
+        return ChangeFeed(self._database, begin, end, after_version, until_version, timeout)
 
     def get_outcome(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> Outcome:
         """Returns the final outcome: an undecided sequence is aborted."""

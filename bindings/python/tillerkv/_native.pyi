@@ -1,6 +1,7 @@
 from collections.abc import Sequence
-from typing import Any, Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
+from ._change_feed import Batch
 from ._common import Range
 
 _T = TypeVar("_T")
@@ -126,6 +127,13 @@ class LeaseOpening:
     @property
     def operation(self) -> Operation[OwnerLease]: ...
     def cancel(self) -> None: ...
+
+class ChangeFeed:
+    def __init__(
+        self, database: Database, begin: bytes, end: bytes, after_version: int, until_version: int | None, /
+    ) -> None: ...
+    def read_batch(self, timeout: float, change_class: type, mutation_class: type, /) -> Operation[Batch]: ...
+    def close(self) -> None: ...
 
 class Stream:
     def read_batch(self, timeout: float, /) -> Operation[list[Any]]: ...

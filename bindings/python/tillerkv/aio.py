@@ -15,13 +15,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from typing import Any, Self, TypeVar, cast, overload
 
 from . import _common, _native, _ownership, _reachability
+from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
 
-__all__ = ["Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
+__all__ = ["ChangeFeed", "Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
 
 _T = TypeVar("_T")
 _CallerId = tuple[bytes | None, int | None]
@@ -506,6 +507,24 @@ class Stream(_ownership.StreamBase[_T]):
         return self._convert(self._elements.popleft())
 
 
+class ChangeFeed(ChangeFeedBase):
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Change:
+        if change := self._take_change():
+            return change
+        for read in self._iterate_reads():
+            try:
+                self._finish_read(read, await _wait_for(read))
+            except Error:
+                self._read = None
+                raise
+            if change := self._take_change():
+                return change
+        raise StopAsyncIteration
+
+
 class OwnerLease(_ownership.OwnerLeaseBase):
     __slots__ = ()
 
@@ -542,6 +561,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
         self, version: int | None = None, allow_stale: bool = False, timeout: float = DEFAULT_TIMEOUT
     ) -> Snapshot:
         return Snapshot(self._database, await _wait_for(self._database.snapshot(version, allow_stale, timeout)))
+
+    def read_changes(
+        self, begin: bytes, end: bytes, after_version: int, until_version: int | None = None, timeout: float = math.inf
+    ) -> ChangeFeed:
+        return ChangeFeed(self._database, begin, end, after_version, until_version, timeout)
 
     async def get_outcome(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> Outcome:
         version = await _wait_for(self._database.get_outcome(client_id, sequence, timeout))

@@ -49,6 +49,8 @@ def encode_value(value):
 
 
 def encode_records(value):
+    if isinstance(value, tillerkv.Change):
+        return {"change": value}
     if isinstance(value, tillerkv.LeaseRecord):
         return {"lease_record": value}
     return list(map(encode_records, value)) if isinstance(value, list) else value

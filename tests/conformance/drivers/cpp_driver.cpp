@@ -25,9 +25,16 @@ struct StreamReader {
   std::deque<Json> elements{};
 };
 
+struct FeedReader {
+  ChangeFeed feed;
+  Timeout timeout;
+  Version cursor;
+  ChangeBatch batch{.version = cursor};  // Without the changes that have been yielded.
+};
+
 // std::monostate stands for the module.
 using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RangeIterator, RunRecord,
-                            OwnerLease, StreamReader, CachedSnapshot>;
+                            OwnerLease, StreamReader, FeedReader, CachedSnapshot>;
 
 // Guards the two containers and standard output.
 std::mutex mutex;
@@ -85,6 +92,18 @@ Json encode_value(const LeaseRecord& lease) {
 }
 Json encode_value(const SessionEvent& event) {
   return Json::array({encode_value(event.session), event.kind == SessionEvent::Kind::fenced ? "fenced" : "written"});
+}
+Json encode_value(const Change& change) {
+  using enum ChangeMutation::Type;
+  Json mutations = Json::array();
+  for (const auto& [type, key, value, end, delta] : change.mutations) {
+    mutations.push_back({get_type_name(type), encode_value(key), type == set ? encode_value(value) : Json(),
+                         end.empty() ? Json() : encode_value(end),
+                         type == add || type == set_max || type == set_min ? Json(delta) : Json()});
+  }
+  const std::chrono::duration<double> time = change.commit_time.time_since_epoch();
+  return {{"change",
+           {change.version, time.count(), encode_value(change.client_id), encode_value(change.annotation), mutations}}};
 }
 Json encode_error(const Error& error);
 Json encode_value(const SessionResult& result) {
@@ -280,7 +299,36 @@ Json call_method(StreamReader& reader, const std::string& method, const Json& /*
   return element;
 }
 
+Json call_method(FeedReader& reader, const std::string& method, const Json& /*arguments*/) {
+  if (method == "version") return reader.cursor;
+  if (method == "close") {
+    reader.feed.close();
+    reader.batch = {.version = reader.cursor, .is_last = reader.feed.read_batch().wait().value().is_last};
+    return {};
+  }
+  const auto deadline = std::chrono::steady_clock::now() + reader.timeout;
+  while (reader.batch.changes.empty()) {
+    reader.cursor = reader.batch.version;
+    if (reader.batch.is_last) return {};
+    Result<ChangeBatch> batch = reader.feed.read_batch({.timeout = deadline - std::chrono::steady_clock::now()}).wait();
+    if (!batch) throw Error(batch.error());
+    reader.batch = std::move(*batch);
+  }
+  const Change change = std::move(reader.batch.changes.front());
+  reader.batch.changes.erase(reader.batch.changes.begin());
+  reader.cursor = change.version;
+  return encode_value(change);
+}
+
 Json call_method(const Database& database, const std::string& method, const Json& arguments) {
+  if (method == "read_changes") {
+    const Version cursor = parse_integer(arguments[2]);
+    ChangeFeedOptions options;
+    if (!arguments[3].is_null()) options.until_version = parse_integer(arguments[3]);
+    const ChangeFeed feed =
+        database.read_changes(parse_bytes(arguments[0]), parse_bytes(arguments[1]), cursor, options);
+    return add_object(FeedReader{feed, parse_timeout(arguments[4]), cursor}, "ChangeFeed");
+  }
   if (method == "snapshot") {
     SnapshotOptions options{.allow_stale = arguments[1], .timeout = parse_timeout(arguments[2])};
     if (!arguments[0].is_null()) options.version = parse_integer(arguments[0]);

@@ -6,6 +6,7 @@ import * as tillerkv from "../../../bindings/node/dist/index.js";
 
 const HANDLE_CLASSES = [
   "CachedSnapshot",
+  "ChangeFeed",
   "Database",
   "OwnerLease",
   "RunRecord",
@@ -43,6 +44,11 @@ const ARGUMENT_CONVERTERS = {
   ],
   watch: (key, timeout) => [key, convertTimeout(timeout)],
   watchRange: (begin, end, timeout) => [begin, end, convertTimeout(timeout)],
+  readChanges: (begin, end, afterVersion, untilVersion, timeout) => [
+    begin,
+    end,
+    { afterVersion, untilVersion, ...convertTimeout(timeout) },
+  ],
   getOutcome: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
   acknowledgeOutcomes: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
   openSession: (clientId, timeout, cacheRanges, pipelineDepth, lease, expectedOwner) => [
@@ -80,6 +86,10 @@ function encodeValue(value) {
   if (typeof value === "bigint") return { int: String(value) };
   if (value instanceof tillerkv.TillerKvError) return { error_value: encodeError(value) };
   if (value?.isLive !== undefined) return { lease_record: Object.values(value).map(encodeValue) };
+  if (value?.mutations !== undefined) {
+    const mutations = value.mutations.map(({ type, key, value, end, delta }) => [type, key, value, end, delta]);
+    return { change: encodeValue(Object.values({ ...value, mutations })) };
+  }
   if (types.isGeneratorObject(value)) return { object: objects.push(value) - 1, class: "RangeIterator" };
   if (HANDLE_CLASSES.includes(value?.constructor.name)) {
     return { object: objects.push(value) - 1, class: value.constructor.name };
