@@ -79,6 +79,7 @@ export_go_environment() {
 build_go_programs() {
   export_go_environment
   env -C tests/conformance/drivers/go go build -o "$PWD/build/go/"
+  env -C bench/operations/go go build -o "$PWD/build/go/"
   env -C tests/go go test -c -race -o "$PWD/build/go/client_test"
 }
 
@@ -96,7 +97,7 @@ install_dotnet() {
 
 # Builds the C# programs of the tests and the benchmark, and the NuGet package, into build/dotnet.
 build_dotnet_programs() {
-  for project in tests/conformance/drivers/dotnet tests/dotnet; do
+  for project in tests/conformance/drivers/dotnet tests/dotnet bench/operations/dotnet; do
     dotnet build --verbosity quiet "$project"
   done
   dotnet pack --verbosity quiet --no-build bindings/dotnet

@@ -1,4 +1,4 @@
-"""Times every operation through C++, Python and the command line, and checks each answer."""
+"""Times every operation through the clients and the command line, and checks each answer."""
 
 import argparse
 import itertools
@@ -12,11 +12,13 @@ from bench.operations.cases import COMMAND_GROUPS, GROUPS
 from bench.operations.hardware import measure_hardware
 from bench.operations.harness import Harness, print_header
 
+INTERFACES = ["cpp", "python", "go", "dotnet", "cli"]
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.operations", description=__doc__)
     parser.add_argument("--groups", nargs="+", choices=GROUPS, default=list(GROUPS))
-    parser.add_argument("--interfaces", nargs="+", choices=["cpp", "python", "cli"], default=["cpp", "python", "cli"])
+    parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=["cpp", "python", "cli"])
     parser.add_argument("--cases", default="", help="a regular expression that selects cases by name")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 32), help="default: random")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY, help="for the servers and the command line")

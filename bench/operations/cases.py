@@ -178,6 +178,22 @@ def measure_identities(harness: Harness) -> None:
         check_counter(harness, step, harness.measure_case(name, job))
 
 
+def measure_caches(harness: Harness) -> None:
+    """Most of these cases need few messages, so they show the cost of the client itself."""
+    keys = load_rows(harness, "row/", ROW_COUNT)
+    harness.measure_case(f"iterate {ROW_COUNT}", make_reads([Step("iterate", ["row/", "row/~"])] * 5))
+    reads = [Step("get", [key]) for key in harness.random.sample(keys, 10_000)]
+    actions = [reads[index : index + 4] + [Step("set", [key, "1"]) for key in "ab"] for index in range(0, 4000, 4)]
+    for name, job in (
+        ("cached action, 1 concurrent", Job(actions, duration=TRAFFIC_SECONDS)),
+        ("cached action, 32 concurrent", Job(actions, concurrency=32, duration=TRAFFIC_SECONDS)),
+        (f"{len(reads)} cached gets", Job([reads] * 30)),
+        (f"cached scan {ROW_COUNT}", Job([[make_scan("row/")]] * 9)),
+    ):
+        job.mode, job.client_id = "cached", harness.draw_text(16)
+        harness.measure_case(name, job)
+
+
 GROUPS: dict[str, Callable[[Harness], None]] = {
     "values": measure_values,
     "reads": measure_reads,
@@ -188,6 +204,7 @@ GROUPS: dict[str, Callable[[Harness], None]] = {
     "read_mostly": measure_read_mostly,
     "large": measure_large_transactions,
     "identities": measure_identities,
+    "caches": measure_caches,
 }
 # Those with cases that are single commands.
 COMMAND_GROUPS = {"values", "reads", "queues", "clears"}

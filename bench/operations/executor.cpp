@@ -56,6 +56,11 @@ Future<Answer> execute_read(const Reader& reader, const Step& step) {
     answer.values.push_back(require_value(co_await reader.get(step.arguments[0])));
   } else if (step.operation == "get_many") {
     answer.values = require_value(co_await reader.get_many(step.arguments));
+  } else if (step.operation == "iterate") {
+    for (const RangeIterator pages = reader.iterate_range(step.arguments[0], step.arguments[1]);
+         pages.has_next_page();) {
+      std::ranges::move(require_value(co_await pages.read_page()), std::back_inserter(answer.rows));
+    }
   } else {
     answer.rows =
         require_value(co_await reader.get_range(step.arguments[0], step.arguments[1], step.number, step.is_reverse));
@@ -69,6 +74,9 @@ class Executor {
     snapshot_ = require_value(
         database_.snapshot({.version = job_.version == 0 ? std::nullopt : std::optional(job_.version)}).wait());
     if (job_.mode == "session") session_ = require_value(database_.open_session(job_.client_id).wait());
+    if (job_.mode == "cached") {
+      session_ = require_value(database_.open_session(job_.client_id, {.cache_ranges = {{"", "\xff"}}}).wait());
+    }
   }
 
   Future<nlohmann::json> execute_job() {

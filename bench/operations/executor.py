@@ -20,7 +20,10 @@ class PythonExecutor:
         self.job = job
         self.database = tillerkv.connect(addresses)
         self.snapshot = self.database.snapshot(job.version or None)
-        self.source = self.database.open_session(job.client_id.encode()) if job.mode == "session" else self.database
+        self.source: tillerkv.Database | tillerkv.Session = self.database
+        if job.mode in ("session", "cached"):
+            cache_ranges = [(b"", b"\xff")] if job.mode == "cached" else []
+            self.source = self.database.open_session(job.client_id.encode(), cache_ranges=cache_ranges)
         self.transactions = [
             [(step, [argument.encode() for argument in step.arguments]) for step in steps] for steps in job.transactions
         ]
@@ -45,6 +48,8 @@ def execute_read(reader: tillerkv.Snapshot | tillerkv.Transaction, step: Step, a
         return [reader.get(arguments[0]) or b""]
     if step.operation == "get_many":
         return filter(None, reader.get_many(arguments))
+    if step.operation == "iterate":
+        return itertools.chain.from_iterable(list(reader.iterate_range(arguments[0], arguments[1])))
     return itertools.chain.from_iterable(reader.get_range(arguments[0], arguments[1], step.number, step.is_reverse))
 
 

@@ -20,6 +20,9 @@ from bench.local_cluster import LocalCluster, wait_until
 from bench.operations.hardware import MEBIBYTE, Hardware
 from bench.operations.job import Job, JobResult, Step, compute_checksum
 
+BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
+DOTNET_EXECUTOR = BUILD_DIRECTORY / "dotnet/bin/OperationsExecutor/release/OperationsExecutor.dll"
+READ_OPERATIONS = {"get", "get_many", "scan", "iterate"}
 COMMAND_OPERATIONS = {"get", "scan", "set", "clear", "clear_range"}
 MAX_COMMAND_COUNT = 5
 LOAD_BATCH_SIZE = 5000
@@ -53,7 +56,7 @@ class Model:
             elif step.operation == "clear_range":
                 for key in self.list_keys(arguments[0], arguments[1]):
                     del self.rows[key]
-            elif step.operation == "scan":
+            elif step.operation in ("scan", "iterate"):
                 keys = self.list_keys(arguments[0], arguments[1], step.number, step.is_reverse)
                 answer = [text for key in keys for text in (key, self.rows[key])]
             elif step.operation in ("get", "get_many"):
@@ -80,6 +83,8 @@ class Harness:
         self.command = {
             "cpp": [str(executor), addresses],
             "python": python_command,
+            "go": [str(BUILD_DIRECTORY / "go/go_executor"), addresses],
+            "dotnet": ["dotnet", str(DOTNET_EXECUTOR), addresses],
             "cli": [*python_command, str(cluster.binary)],
         }[interface]
 
@@ -161,8 +166,8 @@ class Harness:
 
     def compute_floor(self, job: Job, answer: list[str]) -> float:
         """Returns the least latency of the job's first transaction on an idle cluster."""
-        reads = [step for step in job.transactions[0] if step.operation in ("get", "get_many", "scan", "increment")]
-        writes = [step for step in job.transactions[0] if step.operation not in ("get", "get_many", "scan")]
+        reads = [step for step in job.transactions[0] if step.operation in READ_OPERATIONS | {"increment"}]
+        writes = [step for step in job.transactions[0] if step.operation not in READ_OPERATIONS]
         floor = 0.0
         for step in reads:
             byte_count = sum(map(len, step.arguments + answer))

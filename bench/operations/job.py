@@ -10,7 +10,7 @@ from typing import Literal
 @dataclasses.dataclass
 class Step:
     # `increment` reads a decimal value and writes the next one. `add` adds 1.
-    operation: Literal["get", "get_many", "scan", "set", "clear", "clear_range", "add", "increment"]
+    operation: Literal["get", "get_many", "scan", "iterate", "set", "clear", "clear_range", "add", "increment"]
     arguments: list[str]
     # scan: the limit. increment: milliseconds between the read and the write.
     number: int = 0
@@ -21,7 +21,8 @@ class Step:
 class Job:
     transactions: list[list[Step]]
     # read: one snapshot serves all transactions. snapshot: each opens its own. owned_id: commits under `client_id`.
-    mode: Literal["read", "snapshot", "run", "session", "owned_id"] = "run"
+    # cached: a session that caches all rows.
+    mode: Literal["read", "snapshot", "run", "session", "cached", "owned_id"] = "run"
     concurrency: int = 1
     # Seconds for which the transactions are repeated. 0: each runs once.
     duration: float = 0
