@@ -38,6 +38,12 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
             .TakeResultAsync(result => new Snapshot(new(result.Number)), cancellationToken);
     }
 
+    /// <summary>Yields each commit after a version that wrote in the range, once and in version order.</summary>
+    /// <remarks>A read fails with TransactionTooOld if the log no longer holds the commits after the cursor.</remarks>
+    public ElementReader<ChangeBatch> ReadChanges(KeyRange range, ulong afterVersion, ulong? untilVersion = null) => new(
+        tillerkv_read_changes(Handle, range.Begin, range.End, afterVersion, untilVersion ?? ulong.MaxValue).TakeHandle(),
+        result => result.Elements.ConvertAll((NativeChangeBatch batch) => batch.CopyBatch()), []);
+
     /// <summary>The outcome is final: an undecided sequence is aborted.</summary>
     public async Task<Outcome> GetOutcomeAsync(CommitId commitId, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
     {

@@ -361,6 +361,45 @@ tillerkv_future* tillerkv_claim_messages(tillerkv_handle consumer);
 tillerkv_future* tillerkv_take_message(tillerkv_handle consumer, tillerkv_handle transaction, tillerkv_bytes claim);
 tillerkv_future* tillerkv_release_claim(tillerkv_handle consumer, tillerkv_bytes claim);
 
+// Change feeds
+
+enum {
+  TILLERKV_MUTATION_SET,
+  TILLERKV_MUTATION_CLEAR,
+  TILLERKV_MUTATION_CLEAR_RANGE,
+  TILLERKV_MUTATION_ADD,
+  TILLERKV_MUTATION_SET_MAX,
+  TILLERKV_MUTATION_SET_MIN,
+  TILLERKV_MUTATION_IMPORT,
+};
+
+typedef struct {
+  uint32_t type;
+  tillerkv_bytes key;
+  tillerkv_bytes value;  // Optional.
+  tillerkv_bytes end;    // Optional.
+  int64_t delta;
+} tillerkv_mutation;
+
+typedef struct {
+  uint64_t version;
+  int64_t commit_time_ms;  // Unix time.
+  tillerkv_bytes client_id;
+  tillerkv_bytes annotation;
+  const tillerkv_mutation* mutations;
+  size_t mutation_count;
+} tillerkv_change;
+
+typedef struct {
+  const tillerkv_change* changes;
+  size_t change_count;  // 0 if only the cursor has advanced.
+  uint64_t version;     // The cursor: the feed has now yielded every change through this version.
+} tillerkv_change_batch;
+
+// Yields a stream at once, each of whose reads has one tillerkv_change_batch. `until_version` may be UINT64_MAX.
+tillerkv_future* tillerkv_read_changes(tillerkv_handle database, tillerkv_bytes begin, tillerkv_bytes end,
+                                       uint64_t after_version, uint64_t until_version);
+
 // Tuples
 
 // Each comment names the fields of tillerkv_element that hold the value.

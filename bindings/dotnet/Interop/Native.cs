@@ -168,6 +168,9 @@ internal static unsafe partial class Native
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_release_claim(NativeHandle consumer, Bytes claim);
     [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_read_changes(
+        NativeHandle database, Bytes begin, Bytes end, ulong afterVersion, ulong untilVersion);
+    [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_pack_tuple(NativeElement* elements, nint elementCount);
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_get_tuple_range(NativeElement* elements, nint elementCount);

@@ -105,6 +105,26 @@ internal readonly record struct NativeLeaseOptions(
     NativeTimeout Ttl, NativeBytes Value, bool HasManualRenewal, NativeTimeout Timeout);
 internal readonly record struct NativeMessage(NativeBytes Value, NativeBytes MessageId, int AttemptCount);
 
+internal readonly record struct NativeMutation(
+    MutationType Type, NativeBytes Key, NativeBytes Value, NativeBytes End, long Delta)
+{
+    public Mutation CopyMutation() =>
+        new(Type, Key.CopyBytes(), Value.CopyOptionalBytes(), End.CopyOptionalBytes(), Delta);
+}
+
+internal readonly record struct NativeChange(
+    ulong Version, long CommitTimeMs, NativeBytes ClientId, NativeBytes Annotation, NativeArray Mutations)
+{
+    public Change CopyChange() => new(
+        Version, DateTimeOffset.FromUnixTimeMilliseconds(CommitTimeMs), ClientId.CopyBytes(), Annotation.CopyBytes(),
+        Mutations.ConvertAll((NativeMutation mutation) => mutation.CopyMutation()));
+}
+
+internal readonly record struct NativeChangeBatch(NativeArray Changes, ulong Version)
+{
+    public ChangeBatch CopyBatch() => new(Changes.ConvertAll((NativeChange change) => change.CopyChange()), Version);
+}
+
 internal enum ElementKind { Null, Bytes, Text, Tuple, Integer, BigInteger, Float, Double, Boolean, Uuid, Versionstamp }
 
 internal readonly record struct NativeElement(

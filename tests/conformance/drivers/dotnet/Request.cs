@@ -1,6 +1,35 @@
 internal sealed record RangeIterator(IAsyncEnumerator<Row> Rows);
 internal sealed record TimedStream(Func<Task<object?>> ReadElement, IDisposable Reader);
 
+/// <summary>Yields one change at a time, as Python does.</summary>
+internal sealed record ChangeFeed(ElementReader<ChangeBatch> Batches, TimeSpan? Timeout)
+{
+    private readonly Queue<Change> changes = [];
+    private ulong? batchVersion;
+
+    public ulong Version { get; set; }
+
+    public async Task<Change?> ReadChange()
+    {
+        while (changes.Count == 0)
+        {
+            Version = batchVersion ?? Version;
+            if (await Batches.ReadAsync(Timeout) is not { } batch) return null;
+            Array.ForEach(batch.Changes, changes.Enqueue);
+            batchVersion = batch.Version;
+        }
+        Version = changes.Peek().Version;
+        return changes.Dequeue();
+    }
+
+    public void CloseFeed()
+    {
+        Batches.Dispose();
+        changes.Clear();
+        batchVersion = null;
+    }
+}
+
 /// <summary>Calls the C# method that corresponds to a Python one.</summary>
 internal sealed record Request(int Id, string Method, Argument Arguments)
 {
@@ -45,6 +74,9 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         (RangeIterator iterator, "read_page") => await ReadPage(iterator.Rows),
         (Watch watch, "wait") => await watch.WaitAsync(),
         (Watch watch, "cancel") => CallAction(watch.Dispose),
+        (ChangeFeed feed, "next") => await feed.ReadChange(),
+        (ChangeFeed feed, "version") => feed.Version,
+        (ChangeFeed feed, "close") => CallAction(feed.CloseFeed),
         (TimedStream stream, "next") => await stream.ReadElement(),
         (TimedStream stream, "close") => CallAction(stream.Reader.Dispose),
         _ => throw new MissingMethodException(Method),
@@ -72,6 +104,9 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
     private static TimedStream WrapReader<T>(ElementReader<T> reader, TimeSpan? timeout) where T : class =>
         new(async () => await reader.ReadAsync(timeout), reader);
 
+    private ChangeFeed OpenFeed(Database db, ulong version) =>
+        new(db.ReadChanges(Arguments.Range, version, Arguments[3].Unsigned), Arguments[4].Duration) { Version = version };
+
     private SessionOptions GetSessionOptions(int depthIndex)
     {
         var options = new SessionOptions
@@ -93,6 +128,7 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
             db.OpenSessions(Arguments[0].Elements.Select(pair => new SessionRequest(pair[0].Bytes, pair[1].Ranges)), GetSessionOptions(2)),
             timeout: null),
         "read_session_events" => WrapReader(db.ReadSessionEvents(), Arguments[0].Duration),
+        "read_changes" => OpenFeed(db, Arguments[2].Unsigned ?? 0),
         "watch_leases" => WrapReader(db.WatchLeases(), Arguments[0].Duration),
         "open_lease" => await db.OpenLeaseAsync(Arguments[0].Bytes, new()
         {

@@ -78,6 +78,8 @@ func encodeValue(value any) any {
 		return fields{"error_value": encodeError(typed)}
 	case tillerkv.LeaseRecord:
 		return fields{"lease_record": encodeValue([]any{typed.ID, typed.Name, typed.Value, typed.IsLive})}
+	case tillerkv.Change:
+		return encodeChange(typed)
 	case tillerkv.SessionResult:
 		if typed.Err != nil {
 			return encodeValue([]any{typed.ClientID, typed.Err})

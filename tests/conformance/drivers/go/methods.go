@@ -89,6 +89,8 @@ func (r request) callMethod(target any, arguments []argument) (any, error) {
 			properties["is_committed"] = outcome.IsCommitted
 		}
 		return r.getProperty(properties)
+	case *timedChangeFeed:
+		return r.callChangeFeed(object)
 	case *timedWatch:
 		if r.Method == "wait" {
 			return object.Wait(object.ctx)
@@ -145,6 +147,8 @@ func (r request) callDatabase(db *tillerkv.Database, arguments []argument) (any,
 		return wrapStream(stream, argument{}), nil
 	case "read_session_events":
 		return wrapStream(requireSuccess(db.ReadSessionEvents()), arguments[0]), nil
+	case "read_changes":
+		return openChangeFeed(db, arguments)
 	case "watch_leases":
 		return wrapStream(requireSuccess(db.WatchLeases()), arguments[0]), nil
 	case "open_lease":
