@@ -258,6 +258,10 @@ void define_database(py::module_& module) {
                                                               parse_integer<std::uint64_t>(sequence, "sequence"),
                                                               parse_timeout(timeout)));
            })
+      .def("delete_client",
+           [](const Database& database, py::handle client_id, double timeout) {
+             return wrap_future(database.delete_client(parse_bytes(client_id, "client_id"), parse_timeout(timeout)));
+           })
       .def("open_session",
            [](const Database& database, py::handle client_id, double timeout, const py::list& cache_ranges,
               py::handle pipeline_depth, py::handle lease, py::handle expected_owner) {

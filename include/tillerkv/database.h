@@ -183,8 +183,8 @@ class Database : public TransactionSource<Database> {
   // sessions of `client_id`.
   Future<void> acknowledge_outcomes(std::string_view client_id, std::uint64_t sequence,
                                     Timeout timeout = kDefaultTimeout) const;
-  // Fences the session of `client_id`, discards its outcomes, and removes the ID from the system rows. No sequence that
-  // was decided or assigned before can commit afterwards. The ID may be used again.
+  // Fences the session of `client_id`, discards its outcomes, and removes the ID from the system rows. Afterwards only
+  // a new session can commit under it. After unknown_outcome, call it again.
   Future<void> delete_client(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
   // Fences the older sessions of `client_id`. After unknown_outcome it may have done so, or may still do so.
   // Also loads options.cache_ranges.

@@ -21,6 +21,8 @@ inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
 
 // Followed by a client ID, the key of its client row, which holds its session and its newest outcomes.
 inline constexpr std::string_view kClientRecordPrefix = "\xff/c/";
+// Begins the client IDs of tombstones, which no request may name.
+inline constexpr std::string_view kReservedClientIdPrefix = "\377\377deleted/";
 // Followed by a client ID, the key of a row that holds its newest generation, and the owner lease of that session if it
 // has one. Unlike the client row, it changes only with these, and any client may read and watch it.
 inline constexpr std::string_view kGenerationRowPrefix = "\xff/g/";

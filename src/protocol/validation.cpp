@@ -180,6 +180,10 @@ Result<void> validate_mutation(const Mutation& mutation) {
 
 Result<void> validate_client_id(std::string_view client_id) {
   if (client_id.empty()) return make_error(ErrorCode::invalid_argument, "client_id is empty");
+  if (client_id.starts_with(kReservedClientIdPrefix)) {
+    return make_error(ErrorCode::invalid_argument, "client_id has the reserved prefix {}",
+                      quote_key(kReservedClientIdPrefix));
+  }
   return validate_size("client_id", client_id.size(), kMaxClientIdBytes);
 }
 
@@ -262,7 +266,8 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
   }
   if (request.has_admin()) return make_error(ErrorCode::protocol_error, "the field admin requires the kind ADMIN");
   if (is_lease_request(request.kind())) return {};
-  if (request.kind() != Request::VALIDATE && !is_session_opening(request.kind())) {
+  if (request.kind() != Request::VALIDATE && request.kind() != Request::DELETE_CLIENT &&
+      !is_session_opening(request.kind())) {
     RETURN_IF_ERROR(validate_sequences(request));
   }
   if (request.kind() != Request::VALIDATE || !request.client_id().empty() || request.generation() != 0) {

@@ -249,6 +249,10 @@ void add_database_functions(Exports& exports) {
                                          parse_bytes(arguments[1], "clientId"),
                                          parse_unsigned(arguments[2], "sequence"), parse_timeout(arguments[3])));
   });
+  exports.add_function("deleteClient", [](Arguments arguments) {
+    return convert_future(arguments, get_database(arguments).delete_client(parse_bytes(arguments[1], "clientId"),
+                                                                           parse_timeout(arguments[2])));
+  });
   exports.add_function("getStatistics", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_database(arguments).get_statistics());
   });

@@ -263,6 +263,16 @@ export class Database extends TransactionSource {
     await native.acknowledgeOutcomes(this.handle, clientId, sequence, options.timeoutMs);
   }
 
+  /**
+   * Fences the session of `clientId`, discards its outcomes, and removes the ID from the system rows. Afterwards only a
+   * new session can commit under it. After `UnknownOutcomeError`, call it again.
+   */
+  async deleteClient(clientId: Bytes, options: TimeoutOptions = {}): Promise<void> {
+    checkArgumentCount("deleteClient", arguments.length, 2);
+    checkOptions("deleteClient", options, ["timeoutMs"]);
+    await native.deleteClient(this.handle, clientId, options.timeoutMs);
+  }
+
   /** Fences the older sessions of `clientId`, and loads `cacheRanges` into memory. */
   async openSession(clientId: Bytes, options: SessionOptions = {}): Promise<Session> {
     checkArgumentCount("openSession", arguments.length, 2);

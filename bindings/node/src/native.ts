@@ -144,6 +144,7 @@ interface Native {
   readChanges(database: Handle, begin: Bytes, end: Bytes, after: Integer, until?: Integer): NativeChangeFeed;
   getOutcome(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<Outcome>;
   acknowledgeOutcomes(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<void>;
+  deleteClient(database: Handle, clientId: Bytes, timeoutMs: Timeout): Promise<void>;
   getStatistics(database: Handle): Statistics;
   finishCalls(database: Handle, timeoutMs: number): Promise<void>;
   close(database: Handle): void;

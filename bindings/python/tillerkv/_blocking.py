@@ -385,6 +385,13 @@ class Database(_TransactionSource, _common.DatabaseBase):
         """
         wait_for(self._database.acknowledge_outcomes(client_id, sequence, timeout))
 
+    def delete_client(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Fences the session of `client_id`, discards its outcomes, and removes the ID from the system rows.
+
+        Afterwards only a new session can commit under it. After UnknownOutcomeError, call it again.
+        """
+        wait_for(self._database.delete_client(client_id, timeout))
+
     def open_session(
         self,
         client_id: bytes,

@@ -574,6 +574,9 @@ class Database(_TransactionSource, _common.DatabaseBase):
     async def acknowledge_outcomes(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         await _wait_for(self._database.acknowledge_outcomes(client_id, sequence, timeout))
 
+    async def delete_client(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await _wait_for(self._database.delete_client(client_id, timeout))
+
     async def open_session(
         self,
         client_id: bytes,

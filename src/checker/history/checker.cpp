@@ -20,6 +20,7 @@ Report check_history(const History& history, const CheckOptions& options) {
   check_conflict_history(history, decisions, options, report);
   check_log(history, report);
   check_commit_metadata(history, decisions, report);
+  check_change_feeds(history, decisions, report);
   if (options.checks_availability) check_availability(history, decisions, options, report);
   return report;
 }

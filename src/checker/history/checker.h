@@ -66,6 +66,7 @@ struct Report {
   std::uint64_t rejection_count = 0;
   std::uint64_t unknown_count = 0;      // Commit calls that returned an unknown outcome.
   std::uint64_t cached_call_count = 0;  // Calls of cached sessions that took effect, also read-only ones.
+  std::uint64_t feed_change_count = 0;  // Changes of feeds that equal their commits.
   std::uint64_t epoch_count = 0;        // Distinct epochs in the committed log.
   std::vector<Outage> outages;          // Ascending by `begin`; filled if checks_availability is set.
   std::vector<Exclusion> exclusions;

@@ -159,11 +159,33 @@ struct CommittedRecord {
   std::vector<AnnotatedCommit> annotated_commits;
 };
 
+// The label of the transaction event that stands for an import: a clear_range, and then a set for each row.
+inline constexpr std::string_view kImportLabel = "import";
+
+struct FeedChange {
+  std::uint64_t version = 0;
+  std::uint64_t commit_time_ms = 0;
+  std::string client_id;
+  std::string annotation;
+  OperationList writes;  // An import is a clear_range.
+  bool is_import = false;
+};
+
+// What a change feed of [begin, end) has yielded while its cursor moved from after_version to `version`.
+struct FeedBatch {
+  std::string begin;
+  std::string end;
+  std::uint64_t after_version = 0;
+  std::uint64_t version = 0;
+  std::vector<FeedChange> changes;
+};
+
 // The order of events and of records does not matter.
 struct History {
   std::deque<Event> events;
   std::deque<CommittedRecord> records;
   std::deque<LeaseFact> lease_facts;
+  std::deque<FeedBatch> feed_batches;
   // Failures of the recording, after which evidence such as the final read may be missing.
   std::vector<std::string> errors;
   // The largest difference between the clocks of two recorders.

@@ -104,6 +104,39 @@ LeaseFact decode_lease_fact(Decoder decoder) {
           .label = std::string(decoder.decode_string())};
 }
 
+std::string encode_feed_batch(const FeedBatch& batch) {
+  std::string payload;
+  encode_string(payload, batch.begin);
+  encode_string(payload, batch.end);
+  encode_integer(payload, batch.after_version);
+  encode_integer(payload, batch.version);
+  for (const FeedChange& change : batch.changes) {
+    encode_integer(payload, change.version);
+    encode_integer(payload, change.commit_time_ms);
+    encode_string(payload, change.client_id);
+    encode_string(payload, change.annotation);
+    encode_string(payload, change.writes.bytes);
+    encode_integer(payload, change.is_import);
+  }
+  return payload;
+}
+
+FeedBatch decode_feed_batch(Decoder decoder) {
+  FeedBatch batch{.begin = std::string(decoder.decode_string()),
+                  .end = std::string(decoder.decode_string()),
+                  .after_version = decoder.decode_integer(),
+                  .version = decoder.decode_integer()};
+  while (!decoder.is_at_end()) {
+    batch.changes.push_back({.version = decoder.decode_integer(),
+                             .commit_time_ms = decoder.decode_integer(),
+                             .client_id = std::string(decoder.decode_string()),
+                             .annotation = std::string(decoder.decode_string()),
+                             .writes = {std::string(decoder.decode_string())},
+                             .is_import = decoder.decode_integer() != 0});
+  }
+  return batch;
+}
+
 void write_frame(std::ostream& output, char type, std::string_view payload) {
   std::string frame(1, type);
   encode_string(frame, payload);
@@ -117,6 +150,7 @@ void write_history(const History& history, std::ostream& output) {
   for (const Event& event : history.events) write_frame(output, 'E', encode_event(event));
   for (const CommittedRecord& record : history.records) write_frame(output, 'R', encode_record(record));
   for (const LeaseFact& fact : history.lease_facts) write_frame(output, 'L', encode_lease_fact(fact));
+  for (const FeedBatch& batch : history.feed_batches) write_frame(output, 'C', encode_feed_batch(batch));
   for (const std::string& error : history.errors) write_frame(output, 'F', error);
   write_frame(output, 'Z', "");
 }
@@ -137,6 +171,8 @@ void merge_history(std::istream& input, History& history) {
       history.records.push_back(decode_record(Decoder(payload)));
     } else if (type == 'L') {
       history.lease_facts.push_back(decode_lease_fact(Decoder(payload)));
+    } else if (type == 'C') {
+      history.feed_batches.push_back(decode_feed_batch(Decoder(payload)));
     } else if (type == 'F') {
       history.errors.emplace_back(payload);
     } else if (type == 'Z' && decoder.is_at_end()) {

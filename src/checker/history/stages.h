@@ -48,6 +48,7 @@ void check_conflict_history(const History& history, const Decisions& decisions, 
                             Report& report);
 void check_log(const History& history, Report& report);
 void check_commit_metadata(const History& history, const Decisions& decisions, Report& report);
+void check_change_feeds(const History& history, const Decisions& decisions, Report& report);
 void check_availability(const History& history, const Decisions& decisions, const CheckOptions& options,
                         Report& report);
 

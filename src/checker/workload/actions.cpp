@@ -19,6 +19,7 @@ Future<void> Actions::execute_random_action() {
   if (recorder_.draw_below(100) < options_.actor_percent)
     return run_actor(recorder_, game_, options_, create_client_id());
   if (options_.watch_percent != 0 && recorder_.draw_below(100) < options_.watch_percent) return watch_counter();
+  if (options_.deletion_percent != 0 && recorder_.draw_below(100) < options_.deletion_percent) return delete_client();
   const std::uint64_t percentile = recorder_.draw_below(100);
   if (percentile < 3) return use_sessions();
   if (percentile < 5) return mix_session_calls();
@@ -166,6 +167,31 @@ Future<void> Actions::mix_session_calls() {
     }
   }
   if (recorder_.draw_one_in(2)) std::ignore = co_await source.session->close(options_.timeout);
+  co_return {};
+}
+
+Future<void> Actions::delete_client() {
+  const CommitId id{create_client_id(), 1};
+  const TransactionBody body = game_.create_repeatable_body();
+  if (co_await recorder_.commit_copy(recorder_.draw_source(), id, "owned", body) == Outcome::unknown)
+    co_await recorder_.resolve_outcome(id);
+  std::uint64_t generation = 0;
+  for (std::uint64_t count = 2 + recorder_.draw_below(2); count > 0; --count) {
+    AWAIT_OR_RETURN(source, recorder_.open_session(id.client_id));
+    if (std::exchange(generation, source.session->get_generation()) >= source.session->get_generation()) {
+      recorder_.report_violation(format_error(ErrorCode::corruption, "client {} reuses generation {} after a deletion",
+                                              id.client_id, generation));
+    }
+    co_await recorder_.commit_copy(source, id, "resend", body);
+    co_await commit_without_waiting(source, body);
+    while (!recorder_.is_expired() && co_await recorder_.delete_client(id.client_id) != Outcome::succeeded) {
+      co_await recorder_.sleep_up_to(options_.max_short_timeout);
+    }
+    if (recorder_.draw_one_in(2)) co_await recorder_.sleep_up_to(options_.max_open_duration);
+    if (recorder_.draw_one_in(4)) co_await recorder_.wait_until_fenced(source);
+    co_await commit_without_waiting(source, body);
+    co_await recorder_.commit_copy(recorder_.draw_source(), id, "resend", body);
+  }
   co_return {};
 }
 

@@ -22,6 +22,8 @@ class Actions {
   Future<void> use_sessions();
   // Mixes caller-owned and automatic sequences, reopenings and outcome queries on one client ID.
   Future<void> mix_session_calls();
+  // Deletes a client ID that has outcomes, and then repeats its commits, before and after a new session opens.
+  Future<void> delete_client();
   // Commits automatically, and then names the sequence that the session would assign next.
   Future<void> commit_next_sequence(Source source, TransactionBody body);
   Future<void> commit_without_waiting(Source source, TransactionBody body);

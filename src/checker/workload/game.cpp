@@ -48,6 +48,13 @@ std::vector<CacheRange> Game::draw_cache_ranges() {
   return ranges;
 }
 
+CacheRange Game::draw_feed_range() {
+  CacheRange range{recorder_.draw_one_in(2) ? options_.key_prefix : draw_note_key(draw_player()),
+                   recorder_.draw_one_in(2) ? options_.key_prefix + '~' : draw_note_key(draw_player())};
+  if (range.begin > range.end) std::swap(range.begin, range.end);
+  return range;
+}
+
 std::string Game::draw_player() {
   if (!actor_player_.empty() && !recorder_.draw_one_in(6)) return actor_player_;
   // The hot players' transactions are serial, so their share shrinks in a key space that is sized for a high rate.

@@ -20,6 +20,8 @@ class Game {
   Game create_actor_game();
   // Returns ranges that cover all or some of that player's rows, and sometimes others. They may overlap.
   std::vector<CacheRange> draw_cache_ranges();
+  // Returns all rows, or a range whose bounds divide commits and cleared ranges.
+  CacheRange draw_feed_range();
 
   Future<void> trade_item(RecordedTransaction& transaction);
   Future<void> increment_counter(RecordedTransaction& transaction);

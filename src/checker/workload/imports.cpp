@@ -146,7 +146,7 @@ class ImportAction {
       recorder_.report_violation(
           format_error(ErrorCode::corruption, "import job {} has published a duplicate key", name_));
     }
-    Event event{.invocation = start_time_, .version = version, .label = "import", .annotation = name_};
+    Event event{.invocation = start_time_, .version = version, .label = std::string(kImportLabel), .annotation = name_};
     if (!replaces_rows_ && version != 0) {
       event.snapshot_version = version - 1;
       event.operations.append_operation({.kind = OperationKind::get_range, .key = range_.begin, .end = range_.end});

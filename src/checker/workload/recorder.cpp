@@ -319,6 +319,19 @@ Future<Outcome> Recorder::acknowledge_outcomes(CommitId id) {
   co_return finish_event(std::move(event), result ? Outcome::succeeded : Outcome::unknown);
 }
 
+// To the checker, a deletion opens a session that is never used, and may acknowledge any outcome.
+Future<Outcome> Recorder::delete_client(std::string client_id) {
+  const CommitId id{std::move(client_id), UINT64_MAX};
+  finish_event(start_event(EventKind::acknowledge_outcomes, "delete_client", id), Outcome::unknown);
+  Event event = start_event(EventKind::open_session, "delete_client", id);
+  event.session_id = loop_.draw_random() | 1;
+  const Database& database = databases_[draw_source().database_index];
+  const Result<void> result = co_await database.delete_client(id.client_id, draw_commit_timeout());
+  if (result) co_return finish_event(std::move(event), Outcome::succeeded);
+  note_error(event, result.error());
+  co_return finish_event(std::move(event), result.error().is_retryable ? Outcome::rejected : Outcome::unknown);
+}
+
 Future<Source> Recorder::open_session(std::string client_id, SessionOptions options,
                                       std::optional<std::size_t> database_index) {
   Source source = database_index ? Source{*database_index} : draw_source();

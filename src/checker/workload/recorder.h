@@ -102,6 +102,7 @@ class Recorder {
   // Repeats query_outcome until the outcome is known or the deadline has passed.
   Future<void> resolve_outcome(CommitId id);
   Future<Outcome> acknowledge_outcomes(CommitId id);
+  Future<Outcome> delete_client(std::string client_id);
   // Fails if the call does.
   Future<Source> open_session(std::string client_id, SessionOptions options = {},
                               std::optional<std::size_t> database_index = {});
@@ -129,6 +130,7 @@ class Recorder {
   const Database& get_database(std::size_t index) const { return databases_[index]; }
   Outcome finish_event(Event event, Outcome outcome);
   void add_lease_fact(LeaseFact fact) { history_.lease_facts.push_back(std::move(fact)); }
+  void add_feed_batch(FeedBatch batch) { history_.feed_batches.push_back(std::move(batch)); }
   void report_violation(const Error& error) { unexpected_error_ = unexpected_error_.value_or(error); }
   // The first error that no fault explains.
   const std::optional<Error>& get_unexpected_error() const { return unexpected_error_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checker/workload/actions.h"
+#include "checker/workload/feeds.h"
 #include "checker/workload/imports.h"
 
 namespace tillerkv::checker {
@@ -12,6 +13,7 @@ constexpr Duration kMinTimerDelay = 200us;
 // Arrivals that a stalled loop has missed by more than this are dropped.
 constexpr Duration kMaxArrivalLag = 100ms;
 constexpr Duration kMaxPollDelay = 50ms;
+constexpr double kFeedStartsPerSecond = 50;
 
 // Starts actions at random times with a given mean rate.
 class ArrivalProcess {
@@ -67,7 +69,9 @@ class Workload::Implementation {
         snapshot_arrivals_(loop, options_.leaderless_snapshots_per_second, options_.max_concurrency,
                            [this] { return actions_.read_leaderless_snapshot(); }),
         import_arrivals_(loop, options_.imports_per_second, /*max_concurrency=*/1,
-                         [this] { return run_import(recorder_, options_); }) {
+                         [this] { return run_import(recorder_, options_); }),
+        feed_arrivals_(loop, options_.feed_count > 0 ? kFeedStartsPerSecond : 0, options_.feed_count,
+                       [this] { return run_feed(recorder_, options_, game_.draw_feed_range()); }) {
     if (!options_.get_time) options_.get_time = [&loop] { return loop.get_time().time_since_epoch().count(); };
   }
 
@@ -75,12 +79,14 @@ class Workload::Implementation {
     action_arrivals_.start_arrivals();
     snapshot_arrivals_.start_arrivals();
     import_arrivals_.start_arrivals();
+    feed_arrivals_.start_arrivals();
   }
 
   Future<void> stop_actions(Duration timeout) {
     action_arrivals_.stop_arrivals();
     snapshot_arrivals_.stop_arrivals();
     import_arrivals_.stop_arrivals();
+    feed_arrivals_.stop_arrivals();
     recorder_.set_deadline(loop_.get_time() + timeout);
     while (get_active_count() > 0 && !recorder_.is_expired()) co_await recorder_.sleep_up_to(kMaxPollDelay);
     if (const std::optional<Error>& error = recorder_.get_unexpected_error()) co_return std::unexpected(*error);
@@ -107,7 +113,7 @@ class Workload::Implementation {
  private:
   std::size_t get_active_count() const {
     return action_arrivals_.get_active_count() + snapshot_arrivals_.get_active_count() +
-           import_arrivals_.get_active_count();
+           import_arrivals_.get_active_count() + feed_arrivals_.get_active_count();
   }
 
   EventLoop& loop_;
@@ -118,6 +124,7 @@ class Workload::Implementation {
   ArrivalProcess action_arrivals_;
   ArrivalProcess snapshot_arrivals_;
   ArrivalProcess import_arrivals_;
+  ArrivalProcess feed_arrivals_;
 };
 
 Workload::Workload(EventLoop& loop, std::vector<Database> databases, WorkloadOptions options, History& history)

@@ -29,6 +29,10 @@ struct WorkloadOptions {
   std::uint64_t engine_percent = 0;
   // At most one import runs at a time.
   double imports_per_second = 0;
+  // The number of change feeds that run at a time.
+  std::size_t feed_count = 0;
+  // The share of actions that use a client ID, delete it and use it again.
+  std::uint64_t deletion_percent = 0;
   // An action that arrives while this many are in progress is skipped.
   std::size_t max_concurrency = 256;
   // Stale and explicit snapshots have their own rate and concurrency, so that they continue during an election.

@@ -17,6 +17,8 @@ constexpr double kActionsPerSecondPerThread = 10'000;
 constexpr std::size_t kMaxDatabasesPerThread = 5;
 // One database of each thread has this limit, so that ranges are evicted.
 constexpr std::size_t kSmallCacheBytes = 16 << 10;
+// The checker compares each feed with the commits of all threads.
+constexpr std::size_t kFeedCount = 2;
 constexpr Duration kFinishTimeout = 60s;
 // An action that is in progress for this long still does not reduce the rate.
 constexpr Duration kActionDurationAllowance = 200ms;
@@ -66,6 +68,8 @@ Result<std::unique_ptr<RecordedLoad>> RecordedLoad::start_load(const LoadArgumen
     options.max_concurrency = static_cast<std::size_t>(std::clamp(concurrency, 64.0, 2000.0));
     options.actions_per_second /= thread_count;
     options.leaderless_snapshots_per_second /= thread_count;
+    options.feed_count = index == 0 ? kFeedCount : 0;
+    options.deletion_percent = 1;
     options.get_time = get_history_time;
     worker.workload = std::make_unique<checker::Workload>(*worker.loop, worker.databases, options, worker.history);
     worker.loop->post([&worker] { worker.workload->start_actions(); });
@@ -120,6 +124,7 @@ Result<void> RecordedLoad::finish_load(checker::History& history) {
   if (first_failure) first_failure = start_step(workers_.front(), &checker::Workload::finish_actions).get();
   stop_workers();
   for (Worker& worker : workers_) {
+    std::ranges::move(worker.history.feed_batches, std::back_inserter(history.feed_batches));
     for (auto& events = worker.history.events; !events.empty(); events.pop_front()) {
       history.events.push_back(std::move(events.front()));
     }

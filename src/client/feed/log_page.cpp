@@ -1,6 +1,7 @@
 #include "client/feed/log_page.h"
 
 #include "client/client_core.h"
+#include "common/test_hooks.h"
 
 namespace tillerkv::client {
 namespace {
@@ -86,7 +87,8 @@ void append_changes(const LogRecord& record, const LogQuery& query, std::vector<
   WriteListDecoder decoder;
   std::vector<ChangeMutation> mutations;
   const auto append_commit = [&](const CommitEntry& commit) {
-    if (commit.version <= query.after_version || commit.version > query.until_version) return;
+    if (commit.version <= query.after_version && is_safeguard_enabled("feed_cursor_in_batch")) return;
+    if (commit.version > query.until_version) return;
     mutations.clear();
     decoder.visit_writes(commit.writes, [&](const Mutation& mutation) {
       append_clipped_mutation(mutation, query.range, is_import, mutations);

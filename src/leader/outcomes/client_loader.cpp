@@ -16,7 +16,7 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-ClientLoader::ClientLoader(EventLoop& loop, RowReader& rows, const Resolver& resolver, const CommitPoint& commit_point,
+ClientLoader::ClientLoader(EventLoop& loop, RowReader& rows, Resolver& resolver, const CommitPoint& commit_point,
                            std::function<void()> handle_loaded)
     : reader_(rows),
       resolver_(resolver),
@@ -43,6 +43,7 @@ void ClientLoader::load_client(PendingRequest pending, const Resolver::MissingRo
   client.client_id = pending.request.client_id;
   pending.unshare_storage();
   client.requests.push_back(std::move(pending));
+  client.write_version = missing.min_version;
   if (missing.entry) {
     client.row = missing.entry->row;
     client.write_version = missing.entry->write_version;
@@ -82,15 +83,41 @@ void ClientLoader::start_reads() {
 
 void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
   RowQuery query;
+  const bool needs_key = !resolver_.find_tombstone_key();
+  if (needs_key) append_string(query.keys, std::string(kClientRecordPrefix) += get_tombstone_key_id());
   for (const std::string& id : client_ids) append_string(query.keys, std::string(kClientRecordPrefix) + id);
-  send_read(std::move(query), [this, client_ids = std::move(client_ids)](Result<RowSet>& rows) {
+  send_read(std::move(query), [this, needs_key, client_ids = std::move(client_ids)](Result<RowSet>& rows) {
     ByteReader values(rows ? rows->values : std::string_view());
+    if (needs_key && !values.is_at_end()) resolver_.add_stored_tombstone_key(read_optional_value(values).value_or(""));
+    std::vector<std::string> absent_ids;
     for (const std::string& client_id : client_ids) {
       if (values.is_at_end()) {
         schedule_retry(client_id, rows, std::string(kClientRecordPrefix) + client_id);
         continue;
       }
-      clients_.at(client_id).row = read_optional_value(values).value_or("");
+      const std::string& row = clients_.at(client_id).row = read_optional_value(values).value_or("");
+      row.empty() && resolver_.find_tombstone_key() != 0U ? absent_ids.push_back(client_id) : finish_client(client_id);
+    }
+    if (!absent_ids.empty()) read_tombstones(std::move(absent_ids));
+  });
+}
+
+void ClientLoader::read_tombstones(std::vector<std::string> client_ids) {
+  const auto make_key = [key = resolver_.find_tombstone_key().value_or(0)](const std::string& client_id) {
+    return std::string(kClientRecordPrefix) + compute_tombstone_id(key, client_id);
+  };
+  RowQuery query;
+  for (const std::string& client_id : client_ids) append_string(query.keys, make_key(client_id));
+  send_read(std::move(query), [this, make_key, client_ids = std::move(client_ids)](Result<RowSet>& rows) {
+    ByteReader values(rows ? rows->values : std::string_view());
+    for (const std::string& client_id : client_ids) {
+      if (values.is_at_end()) {
+        schedule_retry(client_id, rows, make_key(client_id));
+        continue;
+      }
+      const std::string_view row = read_optional_value(values).value_or("");
+      if (!row.empty()) count_probe("tombstone_loaded");
+      if (is_safeguard_enabled("load_tombstones")) clients_.at(client_id).row = row;
       finish_client(client_id);
     }
   });

@@ -20,7 +20,7 @@ class ClientLoader {
  public:
   struct LoadedClient {
     std::string client_id;
-    std::string row;
+    std::string row;  // Or its tombstone.
     Version write_version = 0;
     // Present if the overflow rows are read: for the first request, and for some of the following ones.
     std::optional<Resolver::LoadedOutcomes> outcomes;
@@ -28,7 +28,7 @@ class ClientLoader {
   };
 
   // `commit_point` is the leader's. `handle_loaded` announces that take_loaded_client has a result.
-  ClientLoader(EventLoop& loop, RowReader& rows, const Resolver& resolver, const CommitPoint& commit_point,
+  ClientLoader(EventLoop& loop, RowReader& rows, Resolver& resolver, const CommitPoint& commit_point,
                std::function<void()> handle_loaded);
 
   // Takes `pending` and returns true if its client is being loaded.
@@ -44,6 +44,7 @@ class ClientLoader {
  private:
   void start_reads();
   void read_client_rows(std::vector<std::string> client_ids);
+  void read_tombstones(std::vector<std::string> client_ids);
   void read_overflow_rows(const LoadedClient& client);
   // Reads the first row of each range, by sequence.
   void read_overflow_ranges(const std::string& client_id, std::map<std::uint64_t, KeyRange> ranges);
@@ -52,7 +53,7 @@ class ClientLoader {
   void finish_client(const std::string& client_id);
 
   ScopedReader reader_;
-  const Resolver& resolver_;
+  Resolver& resolver_;
   const CommitPoint& commit_point_;
   std::function<void()> handle_loaded_;
   absl::node_hash_map<std::string, LoadedClient> clients_;

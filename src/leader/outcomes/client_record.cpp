@@ -9,8 +9,9 @@ namespace {
 constexpr std::uint64_t kSessionFlag = 1;
 constexpr std::uint64_t kCallerOutcomesFlag = 2;
 constexpr std::uint64_t kOwnerFlag = 4;
-// It has no section.
+// These have no section.
 constexpr std::uint64_t kReleasedFlag = 8;
+constexpr std::uint64_t kDeletedFlag = 16;
 constexpr std::size_t kMaxHeaderBytes = 8 * kMaxVarintBytes;
 
 }  // namespace
@@ -27,7 +28,7 @@ Result<ClientRecord> ClientRecord::decode_row(std::string_view row) {
     reader.read_varint();  // The session's first sequence.
     record->caller_outcomes_.read_version_1_fields(reader);
   } else if (const std::uint64_t flags = reader.read_varint();
-             format_version == kClientRowFormatVersion && flags < 2 * kReleasedFlag) {
+             format_version == kClientRowFormatVersion && flags < 2 * kDeletedFlag) {
     if ((flags & kSessionFlag) != 0) {
       record->generation_ = reader.read_varint();
       record->session_token_ = reader.read_fixed64();
@@ -41,6 +42,7 @@ Result<ClientRecord> ClientRecord::decode_row(std::string_view row) {
       record->owner_version_ = reader.read_varint();
     }
     record->is_released_ = (flags & kReleasedFlag) != 0;
+    record->is_deleted_ = (flags & kDeletedFlag) != 0;
   } else {
     reader.invalidate();
   }
@@ -59,7 +61,8 @@ std::string_view ClientRecord::encode_row(std::string& buffer) const {
   const bool has_caller_outcomes = !caller_outcomes_.is_unused();
   char* end = write_varint(buffer.data(), kClientRowFormatVersion);
   end = write_varint(end, (generation_ != 0 ? kSessionFlag : 0) | (has_caller_outcomes ? kCallerOutcomesFlag : 0) |
-                              (owner_version_ != 0 ? kOwnerFlag : 0) | (is_released_ ? kReleasedFlag : 0));
+                              (owner_version_ != 0 ? kOwnerFlag : 0) | (is_released_ ? kReleasedFlag : 0) |
+                              (is_deleted_ ? kDeletedFlag : 0));
   if (generation_ != 0) {
     end = write_varint(end, generation_);
     std::memcpy(end, &session_token_, sizeof(session_token_));
@@ -79,6 +82,11 @@ std::uint64_t ClientRecord::get_session_end() const {
 
 void ClientRecord::add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations,
                                bool is_pipelined) {
+  if (is_deleted_) {
+    // The outcome is `aborted`. No later session can commit a sequence of an earlier one, but it could a caller's.
+    if (!is_session_sequence(outcome.sequence)) caller_outcomes_.erase_outcomes(client_id, outcome.sequence, mutations);
+    return;
+  }
   record_sequence(outcome.sequence);
   (is_session_sequence(outcome.sequence) ? session_outcomes_ : caller_outcomes_)
       .add_outcome(client_id, outcome, mutations, is_pipelined);
@@ -100,11 +108,24 @@ void ClientRecord::open_session(std::string_view client_id, std::uint64_t sessio
       1;
   session_token_ = session_token;
   ++generation_;
-  is_released_ = false;
+  is_released_ = is_deleted_ = false;
 }
 
 void ClientRecord::set_owner(std::uint64_t lease_id, Version version) {
   if (std::exchange(lease_id_, lease_id) != 0 || lease_id != 0) owner_version_ = version;
+}
+
+void ClientRecord::erase_outcomes(std::string_view client_id, std::string& mutations) {
+  if (!is_safeguard_enabled("tombstone_watermarks")) caller_outcomes_ = OutcomeSet(0);
+  caller_outcomes_.erase_outcomes(client_id, caller_outcomes_.get_last_decided_sequence(), mutations);
+  // A session's later commits have not taken effect, so they may get session_fenced.
+  session_outcomes_.erase_outcomes(client_id, session_outcomes_.get_last_committed_sequence(), mutations);
+}
+
+void ClientRecord::mark_deleted(Version version) {
+  lease_id_ = 0;
+  owner_version_ = version;  // Refuses a delayed claim.
+  is_released_ = is_deleted_ = true;
 }
 
 void ClientRecord::release_session(Version version) {

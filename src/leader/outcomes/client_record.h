@@ -36,6 +36,9 @@ class ClientRecord {
   void set_owner(std::uint64_t lease_id, Version version);
   // Removes the owner, and fences the newest session.
   void release_session(Version version);
+  // A deletion is erase_outcomes, which keeps only what prevents a second execution, open_session and mark_deleted.
+  void erase_outcomes(std::string_view client_id, std::string& mutations);
+  void mark_deleted(Version version);
   // Keeps later sessions more than kSessionSequenceGap above `sequence`. Requires is_assignable(sequence).
   void record_sequence(std::uint64_t sequence) { recorded_sequence_ = std::max(recorded_sequence_, sequence); }
 
@@ -48,6 +51,8 @@ class ClientRecord {
   // In the batch that last claimed the client ID or removed its owner; 0 if it has never had one.
   Version get_owner_version() const { return owner_version_; }
   bool is_released() const { return is_released_; }
+  // The record is stored as a tombstone, and has no outcomes, until the next session opens.
+  bool is_deleted() const { return is_deleted_; }
   // Of the newest session.
   std::uint64_t get_first_sequence() const { return first_sequence_; }
   // The highest of both ranges; 0 if none has committed.
@@ -63,6 +68,7 @@ class ClientRecord {
   std::uint64_t lease_id_ = 0;
   Version owner_version_ = 0;
   bool is_released_ = false;
+  bool is_deleted_ = false;
   // Both are kSessionSequenceBase until a session is opened.
   std::uint64_t first_sequence_ = kSessionSequenceBase;
   std::uint64_t recorded_sequence_ = kSessionSequenceBase;

@@ -233,6 +233,19 @@ void OutcomeSet::overflow_all_outcomes(std::string_view client_id, std::string& 
   outcomes_.clear();
 }
 
+void OutcomeSet::erase_outcomes(std::string_view client_id, std::uint64_t watermark, std::string& mutations) {
+  clear_overflow_rows(client_id, {watermark_ + 1, last_overflow_sequence_}, mutations);
+  watermark_ = std::max(watermark, base_);
+  last_overflow_sequence_ = last_overflow_run_end_ = base_;
+  runs_.clear();
+  outcomes_.clear();
+}
+
+std::uint64_t OutcomeSet::get_last_decided_sequence() const {
+  return std::max({watermark_, last_overflow_sequence_, runs_.empty() ? 0 : runs_.back().last,
+                   outcomes_.empty() ? 0 : outcomes_.back().sequence});
+}
+
 void OutcomeSet::clear_overflow_rows(std::string_view client_id, Run range, std::string& mutations) const {
   range.last = std::min(range.last, last_overflow_sequence_);
   if (range.first > range.last) return;

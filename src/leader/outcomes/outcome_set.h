@@ -74,6 +74,11 @@ class OutcomeSet {
   // watermark, a part of it that lies below an overflowed run is kept.
   void discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last, std::string& mutations);
   void overflow_all_outcomes(std::string_view client_id, std::string& mutations);
+  // Erases all outcomes and overflow rows. The sequences through `watermark` are then discarded, and the others are
+  // undecided. Requires that none of the latter has committed.
+  void erase_outcomes(std::string_view client_id, std::uint64_t watermark, std::string& mutations);
+  // No higher sequence is decided or discarded.
+  std::uint64_t get_last_decided_sequence() const;
 
  private:
   // Consecutive discarded sequences.

@@ -110,7 +110,9 @@ void Resolver::roll_back(const CommitPoint& point) {
     visit_mutations(rows.system_mutations, [&](const Mutation& mutation) {
       if (!mutation.key.starts_with(kClientRecordPrefix) || !is_safeguard_enabled("roll_back_outcomes")) return;
       count_probe("client_row_rolled_back");
-      client_cache_.invalidate_entry(mutation.key.substr(kClientRecordPrefix.size()));
+      const std::string_view client_id = mutation.key.substr(kClientRecordPrefix.size());
+      client_cache_.invalidate_entry(client_id);
+      if (client_id == get_tombstone_key_id()) tombstone_key_.reset();
     });
   }
   while (!rolled_back_versions_.empty() && rolled_back_versions_.front().last <= conflict_index_.get_floor() &&
@@ -135,7 +137,10 @@ void Resolver::cache_system_rows(std::string_view mutations, Version write_versi
   const auto cache_rows = [&] {
     for (const auto& [client_id, row] : rows) client_cache_.prefetch_index(client_id);
     for (const auto& [client_id, row] : rows) client_cache_.prefetch_entry(client_id);
-    for (const auto& [client_id, row] : rows) add_client_row(client_id, {row, write_version});
+    for (const auto& [client_id, row] : rows) {
+      client_cache_.put_entry(client_id, {row, write_version}, durable_version_);
+      if (client_id == get_tombstone_key_id()) tombstone_key_ = decode_tombstone_key(row);
+    }
     rows.clear();
   };
   visit_mutations(mutations, [&](const Mutation& mutation) {
@@ -165,7 +170,49 @@ void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {
 }
 
 void Resolver::add_client_row(std::string_view client_id, const ClientCache::Entry& entry) {
-  client_cache_.put_entry(client_id, entry, durable_version_);
+  const std::string_view row = entry.row.empty() ? ClientRecord().encode_row(row_buffer_) : entry.row;
+  client_cache_.put_entry(client_id, {row, entry.write_version}, durable_version_);
+}
+
+std::optional<TombstoneKey> Resolver::find_tombstone_key() {
+  if (tombstone_key_) return tombstone_key_;
+  if (const auto entry = client_cache_.find_entry(get_tombstone_key_id())) add_stored_tombstone_key(entry->row);
+  return tombstone_key_;
+}
+
+// Every write of the row sets the key, so while that is unknown, the stored row is current.
+void Resolver::add_stored_tombstone_key(std::string_view row) {
+  if (!tombstone_key_) tombstone_key_ = decode_tombstone_key(row);
+}
+
+std::optional<ClientCache::Entry> Resolver::find_client_entry(std::string_view client_id) {
+  const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
+  if (!entry || !entry->row.empty()) return entry;
+  const std::optional<TombstoneKey> key = find_tombstone_key();
+  if (!key) return std::nullopt;
+  return *key == 0 ? entry : client_cache_.find_entry(compute_tombstone_id(*key, client_id));
+}
+
+// The cache keeps both rows until they are committed, so the loader never reads an outdated one. That requires the key,
+// whose row is repeated for a node that starts its replay here.
+void Resolver::write_tombstone(std::string_view client_id, std::string_view row) {
+  const TombstoneKey key = tombstone_key_.value_or(0);
+  CHECK(key != 0);
+  const std::size_t offset = system_mutations_.size();
+  append_mutation(system_mutations_, {MutationType::clear, key_buffer_.assign(kClientRecordPrefix) += client_id, {}});
+  write_client_row(compute_tombstone_id(key, client_id), row);
+  write_client_row(get_tombstone_key_id(), encode_tombstone_key(key));
+  cache_system_rows(std::string_view(system_mutations_).substr(offset), sealed_version_ + 1);
+}
+
+void Resolver::delete_client(const RequestView& request, ClientRecord& record) {
+  count_probe("client_deleted");
+  const std::string_view client_id = request.client_id;
+  if (tombstone_key_ == 0U) tombstone_key_ = request.session_token | 1;
+  deferred_client_ids_.erase(std::string(client_id));
+  append_mutation(system_mutations_, {MutationType::clear, key_buffer_.assign(kGenerationRowPrefix) += client_id, {}});
+  leases_.move_session(client_id, record.get_generation(), record.get_lease_id(), 0, system_mutations_);
+  record.mark_deleted(sealed_version_ + 1);
 }
 
 std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request, LoadedOutcomes* loaded,
@@ -184,8 +231,10 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
     }
   }
   const std::string_view client_id = request.client_id;
-  const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
+  const std::optional<ClientCache::Entry> entry = find_client_entry(client_id);
   if (!entry) return MissingRows{};
+  if (request.kind == Request::DELETE_CLIENT && !find_tombstone_key())
+    return MissingRows{.min_version = entry->write_version};
   Result<ClientRecord> record = ClientRecord::decode_row(entry->row);
   if (!record) {
     encode_error(record.error(), *reply.mutable_error());
@@ -216,6 +265,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
       break;
     case Request::OPEN_SESSION:
     case Request::OPEN_SESSION_IN_BULK:
+    case Request::DELETE_CLIENT:
       is_changed = open_session(request, client_cache_.get_write_version_bound(*entry), *record, reply);
       break;
     default:
@@ -226,8 +276,11 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
   if (loaded != nullptr && request.delivered_first <= request.delivered_last) {
     loaded->erase(loaded->lower_bound(request.delivered_first), loaded->upper_bound(request.delivered_last));
   }
+  if (loaded != nullptr && record->is_deleted()) loaded->clear();
   // Rewriting the row makes the reply depend on a new batch, which a deposed leader cannot commit.
-  if (is_changed || is_ahead) {
+  if ((is_changed || is_ahead) && record->is_deleted()) {
+    write_tombstone(client_id, record->encode_row(row_buffer_));
+  } else if (is_changed || is_ahead) {
     const std::string_view row = record->encode_row(row_buffer_);
     if (!request.is_pipelined) {
       write_client_row(client_id, row);
@@ -342,10 +395,16 @@ bool Resolver::open_session(const RequestView& request, Version write_version, C
   const bool is_opened = !is_repeated && (is_claim || request.generation == record.get_generation() ||
                                           (request.snapshot_version != 0 && write_version <= request.snapshot_version));
   if (is_opened) {
+    const bool is_deletion = request.kind == Request::DELETE_CLIENT;
+    if (is_deletion) record.erase_outcomes(request.client_id, system_mutations_);
     record.open_session(request.client_id, request.session_token, system_mutations_, session_sequence_floor_);
-    const std::uint64_t old_lease_id = record.get_lease_id();
-    record.set_owner(is_claim ? request.ownership->lease_id() : 0, sealed_version_ + 1);
-    record_owner_change(request.client_id, old_lease_id, record);
+    if (is_deletion) {
+      delete_client(request, record);
+    } else {
+      const std::uint64_t old_lease_id = record.get_lease_id();
+      record.set_owner(is_claim ? request.ownership->lease_id() : 0, sealed_version_ + 1);
+      record_owner_change(request.client_id, old_lease_id, record);
+    }
   }
   if (!is_opened && !is_repeated) {
     set_error(reply, ErrorCode::conflict, "the session generation is {}", record.get_generation());

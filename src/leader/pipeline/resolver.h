@@ -14,6 +14,7 @@
 #include "leader/leader_options.h"
 #include "leader/outcomes/client_cache.h"
 #include "leader/outcomes/client_record.h"
+#include "leader/outcomes/client_tombstone.h"
 #include "leader/ownership/lease_table.h"
 #include "leader/pipeline/pending_request.h"
 #include "protocol/log_record.h"
@@ -29,6 +30,7 @@ class Resolver {
   struct MissingRows {
     // The cached client row, if only the overflow row is missing. Valid until the resolver changes.
     std::optional<ClientCache::Entry> entry;
+    Version min_version = 0;      // Without `entry`: the client row must not be read before this version is committed.
     bool is_lease_table = false;  // Only the LeaseTable is missing.
   };
 
@@ -71,7 +73,11 @@ class Resolver {
   ReadGroups resolve_read_groups(const RequestView& request) const;
   // Ends the live lease `lease_id` in the open batch.
   void end_lease(std::uint64_t lease_id) { leases_.end_lease(lease_id, ++assigned_version_, system_mutations_); }
+  // The row of `entry` is empty only if the client ID has no tombstone either.
   void add_client_row(std::string_view client_id, const ClientCache::Entry& entry);
+  // Returns nothing if the key's row must be read from the store, and passed to add_stored_tombstone_key.
+  std::optional<TombstoneKey> find_tombstone_key();
+  void add_stored_tombstone_key(std::string_view row);
 
   // True unless it is certain that no row is written after `version`, by the open batch included.
   bool has_writes_after(Version version) const { return last_write_version_ > version || get_batch_bytes() > 0; }
@@ -128,6 +134,10 @@ class Resolver {
   bool check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const;
   // Sets the error of `reply` and returns false if `request`, as the next commit, would write to a blocked range.
   bool check_writes(const RequestView& request, proto::CommitReply& reply) const;
+  // Returns the client's row or else its tombstone, or nothing if the store must be read.
+  std::optional<ClientCache::Entry> find_client_entry(std::string_view client_id);
+  void write_tombstone(std::string_view client_id, std::string_view row);
+  void delete_client(const RequestView& request, ClientRecord& record);
   void write_client_row(std::string_view client_id, std::string_view row);
   void acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
   Version commit_mutations(const RequestView& request);
@@ -137,6 +147,7 @@ class Resolver {
 
   ConflictIndex conflict_index_;
   ClientCache client_cache_;
+  std::optional<TombstoneKey> tombstone_key_;  // Unlike its row in the cache, it is never evicted.
   LeaseTable leases_;
   VersionTimeline timeline_;
   RecordHeader last_replayed_;

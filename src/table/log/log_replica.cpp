@@ -480,7 +480,8 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
 
 void LogReplica::load_chunk(Version after_version, LogPageServer::ChunkCallback callback) {
   LogPageServer::Chunk chunk{.newest_committed = index_.get_header(commit_index_)};
-  if (std::max(after_version, kGenesisPoint.version) < index_.get_base().last_version) {
+  if (std::max(after_version, kGenesisPoint.version) < index_.get_base().last_version &&
+      is_safeguard_enabled("feed_gap")) {
     chunk.records = make_error(ErrorCode::transaction_too_old,
                                "after_version={} is too old: the log retains only the commits after version {}",
                                after_version, index_.get_base().last_version);

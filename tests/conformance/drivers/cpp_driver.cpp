@@ -334,6 +334,8 @@ Json call_method(const Database& database, const std::string& method, const Json
     if (!arguments[0].is_null()) options.version = parse_integer(arguments[0]);
     return encode_result(database.snapshot(options).wait());
   }
+  if (method == "delete_client")
+    return encode_result(database.delete_client(parse_bytes(arguments[0]), parse_timeout(arguments[1])).wait());
   if (method == "get_outcome") {
     return encode_result(
         database.get_outcome(parse_bytes(arguments[0]), parse_integer(arguments[1]), parse_timeout(arguments[2]))

@@ -65,6 +65,7 @@ const ARGUMENT_CONVERTERS = {
   ],
   listSessions: (id, timeout, partIndex, partCount) => [id, { partIndex, partCount, ...convertTimeout(timeout) }],
   revokeLease: (id, timeout) => [id, convertTimeout(timeout)],
+  deleteClient: (clientId, timeout) => [clientId, convertTimeout(timeout)],
   getOwner: (clientId, timeout) => [clientId, convertTimeout(timeout)],
   listLeases: (timeout) => [convertTimeout(timeout)],
   watchLeases: (timeout) => [convertTimeout(timeout)],

@@ -158,6 +158,11 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
   }
   options.spare_table_count = options.table_count < 7 ? 1 : 0;
   if (random.draw_bool(0.25)) options.zone_count = static_cast<int>(random.draw_integer(1, 4));
+  if (random.draw_bool(0.4)) {
+    options.workload.feed_count = random.draw_integer(1, 3);
+    if (random.draw_bool(0.5)) options.table.log.retention_bytes = random.draw_logarithmic(1, 1'000) * kBlockBytes;
+  }
+  if (random.draw_bool(0.3)) options.workload.deletion_percent = random.draw_logarithmic(2, 20);
   return options;
 }
 
