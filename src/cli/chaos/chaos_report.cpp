@@ -69,6 +69,7 @@ ExitCode print_chaos_result(const ChaosResult& result, bool is_json) {
   Json summary = result.details;
   summary.update({{"commits", report.commit_count},
                   {"cached_calls", report.cached_call_count},
+                  {"feed_changes", report.feed_change_count},
                   {"rejections", report.rejection_count},
                   {"unknown_outcomes", report.unknown_count},
                   {"operations", report.operation_count},

@@ -1,0 +1,173 @@
+// The feeds of the background workload are compared with the history at the end of each test.
+#include "client/feed/log_page.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+using testing::ElementsAre;
+
+class ChangeFeedTest : public Scenario {
+ protected:
+  void start_feed_cluster(std::size_t retention_bytes = std::size_t{1} << 30) {
+    ClusterOptions options = get_default_options();
+    options.spare_table_count = 1;
+    options.table.log.cache_bytes = 1;
+    options.table.log.retention_bytes = retention_bytes;
+    options.workload.feed_count = 2;
+    start_cluster(options);
+  }
+
+  // Returns the versions of the changes that `feed` yields until its cursor has reached `version`.
+  std::vector<Version> read_versions(const ChangeFeed& feed, Version version) {
+    std::vector<Version> versions;
+    for (ChangeBatch batch; batch.version < version;) {
+      batch = require_value(wait_for(feed.read_batch({.timeout = 5s})));
+      for (const Change& change : batch.changes) versions.push_back(change.version);
+    }
+    return versions;
+  }
+
+  Version commit_key(const Database& database, std::string_view key = "feed/key") {
+    return require_value(wait_for(set_value(database, key, "value")));
+  }
+
+  // Returns the log member from which `node` reads the pages of `feed`.
+  Machine& find_source(const Machine& node, const ChangeFeed& feed) {
+    Machine* source = nullptr;
+    intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+      if (frame.service == Service::feed && frame.source_address == node.address &&
+          frame.decode_message().has_log_page_request()) {
+        source = get_cluster().find_machine(frame.target_address);
+      }
+      return false;
+    });
+    while (source == nullptr) std::ignore = wait_for(feed.read_batch({.timeout = 100ms}));
+    release_frames();
+    return *source;
+  }
+};
+
+TEST_F(ChangeFeedTest, ContinuesAfterItsNodeTheLeaderAndItsSourceFail) {
+  start_feed_cluster();
+  const Database writer = connect_client(get_follower());
+  const ChangeFeed feed = connect_client(get_leader()).read_changes("feed/", "feed0", expect_commit());
+  Machine& source = find_source(get_leader(), feed);
+  const Version first_version = commit_key(writer);
+
+  get_cluster().cut_power(get_leader());
+  get_cluster().cut_power(source);
+
+  const Version second_version = commit_key(writer);
+  EXPECT_THAT(read_versions(feed, second_version), ElementsAre(first_version, second_version));
+}
+
+TEST_F(ChangeFeedTest, LeavesSourceThatReceivesNoRecords) {
+  start_feed_cluster();
+  const Database database = connect_client(get_follower(), /*has_one_address=*/true);
+  const ChangeFeed feed = database.read_changes("feed/", "feed0", expect_commit());
+  const Machine& source = find_source(get_follower(), feed);
+
+  intercept_frames(FrameAction::hold, [&source](const SimulatedFrame& frame) {
+    return frame.target_address == source.address && has_records(frame);
+  });
+
+  const Version version = commit_key(database);
+  EXPECT_THAT(read_versions(feed, version), ElementsAre(version));
+}
+
+TEST_F(ChangeFeedTest, LeavesNodeThatIsCutOffWithOneLogMember) {
+  start_feed_cluster();
+  const Machine& node = get_follower();
+  const Database writer = connect_client(get_leader());
+  const ChangeFeed feed = connect_client(node).read_changes("feed/", "feed0", expect_commit());
+  const Machine& source = find_source(node, feed);
+
+  intercept_frames(FrameAction::hold, [&node, &source](const SimulatedFrame& frame) {
+    const auto is_isolated = [&](std::string_view address) {
+      return address == node.address || address == source.address;
+    };
+    return frame.source_address != kClientAddress && frame.target_address != kClientAddress &&
+           is_isolated(frame.source_address) != is_isolated(frame.target_address);
+  });
+
+  const Version version = commit_key(writer);
+  EXPECT_THAT(read_versions(feed, version), ElementsAre(version));
+}
+
+TEST_F(ChangeFeedTest, OldCursorSurvivesReplacementOfLogMember) {
+  start_feed_cluster();
+  const Version after_version = expect_commit();
+  const Version version = commit_key(connect_client(get_leader()));
+  get_cluster().start_process(get_table(3));
+  run_for(2s);
+
+  replace_log_member(get_table(0), get_table(3));
+
+  for (const Machine& node : get_cluster().get_nodes()) {
+    EXPECT_THAT(read_versions(connect_client(node).read_changes("feed/", "feed0", after_version), version),
+                ElementsAre(version));
+  }
+}
+
+TEST_F(ChangeFeedTest, StoppedConsumerDoesNotRetainTheLogAndGetsTooOld) {
+  start_feed_cluster(/*retention_bytes=*/16 * kBlockBytes);
+  const Database database = connect_client(get_follower());
+  const ChangeFeed feed = database.read_changes("", "\xff", expect_commit());
+  read_versions(feed, commit_key(database));
+
+  run_for(5s);
+
+  EXPECT_TRUE(is_success(wait_for(feed.read_batch()))) << "the batch that the feed has read ahead";
+  EXPECT_EQ(get_result_name(wait_for(feed.read_batch())), "transaction_too_old");
+  EXPECT_EQ(get_result_name(wait_for(feed.read_batch())), "transaction_too_old");
+}
+
+TEST_F(ChangeFeedTest, EachOfManyFeedsReceivesOnlyItsOwnRange) {
+  constexpr int kFeedCount = 1100;  // More than a node serves at a time for one client.
+  start_feed_cluster();
+  const Database database = connect_client(get_follower());
+  const Version after_version = expect_commit();
+  const Transaction transaction = database.begin();
+  std::vector<ChangeFeed> feeds;
+  for (int index = 0; index < kFeedCount; ++index) {
+    const std::string key = fmt::format("feed/{}", index);
+    require_value(transaction.add(key, index));
+    feeds.push_back(database.read_changes(key, get_successor_key(key), after_version));
+  }
+  require_value(wait_for(transaction.commit()));
+  run_for(200ms);
+
+  std::vector<Future<ChangeBatch>> reads;
+  reads.reserve(feeds.size());
+  for (const ChangeFeed& feed : feeds) reads.push_back(feed.read_batch());
+
+  for (int index = 0; index < kFeedCount; ++index) {
+    const ChangeBatch batch = require_value(wait_for(std::move(reads[index])));
+    ASSERT_EQ(batch.changes.size(), 1U);
+    EXPECT_THAT(batch.changes[0].mutations, ElementsAre(testing::Field(&ChangeMutation::delta, index)));
+  }
+}
+
+TEST_F(ChangeFeedTest, LogPageHasTheClientRowInTheBatchOfItsCommit) {
+  start_feed_cluster();
+  const Database database = connect_client(get_follower());
+  const Transaction transaction = database.begin();
+  require_value(transaction.set("feed/key", "value"));
+  const Version version = require_value(wait_for(transaction.commit({.client_id = "trader", .sequence = 1})));
+  run_for(200ms);
+
+  const client::LogPage page = require_value(wait_for(
+      client::read_log_page({database, kDefaultTimeout}, {.after_version = version - 1, .until_version = version})));
+
+  ASSERT_EQ(page.records.size(), 1U);
+  EXPECT_EQ(page.version, page.records[0]->get_header().last_version);
+  std::vector<std::string> system_keys;
+  decode_entries(
+      page.records[0]->get_entries(), [](const CommitEntry& /*commit*/) {},
+      [&](const Mutation& mutation) { system_keys.emplace_back(mutation.key); });
+  EXPECT_THAT(system_keys, testing::Contains(std::string(kClientRecordPrefix) + "trader"));
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
