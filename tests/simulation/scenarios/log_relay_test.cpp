@@ -67,6 +67,18 @@ class LogRelayLatencyTest : public LogRelayTest {
   LogRelayLatencyTest() { options.sync_latency = {.minimum = 500us, .maximum = 500us}; }
 };
 
+TEST_F(LogRelayTest, MemberCatchesUpIfRelayedRecordsFollowLostDirectOne) {
+  start_load();
+  run_load(700ms);
+  intercept_frames(FrameAction::drop, [this, has_dropped = false](const SimulatedFrame& frame) mutable {
+    return frame.source_address == get_leader().address && frame.target_address == get_table(2).address &&
+           has_records(frame) && !std::exchange(has_dropped, true);
+  });
+  run_load(200ms);
+  const std::uint64_t index = get_monitor().get_commit_index();
+  wait_until([&] { return get_monitor().has_log_caught_up(get_table(2), index); });
+}
+
 TEST_F(LogRelayLatencyTest, LeaderSendsEachRecordOnceWhileLoadIsHigh) {
   start_load();
   EXPECT_EQ(count_leader_copies(10), 3);

@@ -137,7 +137,8 @@ void LogReplicator::send_positions() {
 
 void LogReplicator::handle_gap(ReplicaProgress& progress) {
   const std::string source_name = progress.get_awaited_source();
-  if (source_name.empty()) return;
+  // If a direct record is missing, the replica refuses the next request only once that follows no relayed record.
+  if (source_name.empty()) return progress.rewind_relayed_records();
   progress.gap_time = loop_.get_time();
   relay_.record_failure(source_name, progress.gap_time);
   auto& replicas = membership_.get_replicas();
