@@ -67,6 +67,28 @@ TEST_P(CommitLogContract, SuccessorReplaysThroughItsEpochStart) {
   EXPECT_THAT(collect_keys(point.index, follower.log->get_epoch_start().index), ElementsAre("a", "b"));
 }
 
+TEST_P(CommitLogContract, PagesHoldTheRecordsOfTheirKeysAndVersions) {
+  LogPageQuery query{.begin = "a", .end = "b", .after_version = set_value("a", "before").version};
+  const Version expected_version = set_value("a", "inside").version;
+  query.until_version = set_value("b", "outside").version;
+  set_value("a", "after");
+  std::vector<Version> versions;
+  while (query.after_version < query.until_version) {
+    std::optional<EncodedLogPage> page;
+    follower.execute_task([&] {
+      follower.store->get_log_reader().read_page(query, [&](Result<EncodedLogPage>& result) {
+        follower.expect_no_reentry();
+        page = result.value();
+      });
+    });
+    wait_until([&] { return page.has_value(); });
+    for (const std::string& bytes : page->records)
+      versions.push_back(LogRecord::parse(bytes).value()->get_header().last_version);
+    query.after_version = page->version;
+  }
+  EXPECT_THAT(versions, ElementsAre(expected_version));
+}
+
 TEST_P(CommitLogContract, CrashCommitsPrefixOfWholeBatches) {
   const Version first_version = leader.last_version;
   std::string one;

@@ -43,11 +43,10 @@ void ClientLoader::load_client(PendingRequest pending, const Resolver::MissingRo
   client.client_id = pending.request.client_id;
   pending.unshare_storage();
   client.requests.push_back(std::move(pending));
-  client.write_version = missing.min_version;
   if (missing.entry) {
     client.row = missing.entry->row;
     client.write_version = missing.entry->write_version;
-    client.outcomes.emplace();
+    if (!missing.is_tombstone_key) client.outcomes.emplace();
   }
   unread_ids_.push_back(client.client_id);
   schedule_reads();
@@ -95,7 +94,9 @@ void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
         schedule_retry(client_id, rows, std::string(kClientRecordPrefix) + client_id);
         continue;
       }
-      const std::string& row = clients_.at(client_id).row = read_optional_value(values).value_or("");
+      const std::string_view stored_row = read_optional_value(values).value_or("");
+      std::string& row = clients_.at(client_id).row;
+      if (row.empty()) row = stored_row;
       row.empty() && resolver_.find_tombstone_key() != 0U ? absent_ids.push_back(client_id) : finish_client(client_id);
     }
     if (!absent_ids.empty()) read_tombstones(std::move(absent_ids));

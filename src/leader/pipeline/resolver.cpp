@@ -234,7 +234,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
   const std::optional<ClientCache::Entry> entry = find_client_entry(client_id);
   if (!entry) return MissingRows{};
   if (request.kind == Request::DELETE_CLIENT && !find_tombstone_key())
-    return MissingRows{.min_version = entry->write_version};
+    return MissingRows{.entry = entry, .is_tombstone_key = true};
   Result<ClientRecord> record = ClientRecord::decode_row(entry->row);
   if (!record) {
     encode_error(record.error(), *reply.mutable_error());

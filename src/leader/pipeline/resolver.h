@@ -30,8 +30,8 @@ class Resolver {
   struct MissingRows {
     // The cached client row, if only the overflow row is missing. Valid until the resolver changes.
     std::optional<ClientCache::Entry> entry;
-    Version min_version = 0;      // Without `entry`: the client row must not be read before this version is committed.
-    bool is_lease_table = false;  // Only the LeaseTable is missing.
+    bool is_tombstone_key = false;  // With `entry`: only that key is missing, and no overflow row.
+    bool is_lease_table = false;    // Only the LeaseTable is missing.
   };
 
   // What the rows of one client ID hold for some of its sequences, as OutcomeSet::find_outcome returns it.
