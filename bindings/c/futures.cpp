@@ -8,7 +8,7 @@
 
 namespace tillerkv::c_api {
 
-// A thread-safe queue of tokens. Its eventfd is readable whenever the queue is not empty.
+// A thread-safe queue of tokens. Its eventfd is readable while the queue is not empty, unless that is deferred.
 class Notifier {
  public:
   explicit Notifier(int descriptor) : descriptor_(descriptor) {}
@@ -17,28 +17,38 @@ class Notifier {
   int get_descriptor() const { return descriptor_; }
 
   void add_token(std::uint64_t token) {
-    std::unique_lock lock(mutex_);
-    const bool was_empty = tokens_.empty();
+    const std::lock_guard lock(mutex_);
     tokens_.push_back(token);
-    lock.unlock();
-    if (was_empty) ::eventfd_write(descriptor_, 1);
+    update_descriptor();
+  }
+
+  void defer_signal() {
+    const std::lock_guard lock(mutex_);
+    is_deferred_ = true;
   }
 
   std::size_t take_tokens(std::span<std::uint64_t> output) {
-    eventfd_t signal_count = 0;
-    ::eventfd_read(descriptor_, &signal_count);
     const std::lock_guard lock(mutex_);
+    is_deferred_ = false;
+    // Remaining tokens get a new signal, which an edge-triggered poll needs.
+    if (eventfd_t count = 0; std::exchange(is_readable_, false)) ::eventfd_read(descriptor_, &count);
     const std::size_t count = std::min(output.size(), tokens_.size());
     std::copy_n(tokens_.begin(), count, output.begin());
     tokens_.erase(tokens_.begin(), tokens_.begin() + count);
-    if (!tokens_.empty()) ::eventfd_write(descriptor_, 1);
+    update_descriptor();
     return count;
   }
 
  private:
+  void update_descriptor() {
+    if (!tokens_.empty() && !is_deferred_ && !std::exchange(is_readable_, true)) ::eventfd_write(descriptor_, 1);
+  }
+
   const int descriptor_;
   std::mutex mutex_;
   std::deque<std::uint64_t> tokens_;
+  bool is_readable_ = false;
+  bool is_deferred_ = false;
 };
 
 Completion::~Completion() {
@@ -135,6 +145,8 @@ int tillerkv_get_notifier_descriptor(const tillerkv_notifier* notifier) { return
 bool tillerkv_request_notification(tillerkv_future* future, tillerkv_notifier* notifier, uint64_t token) {
   return future->completion->request_notification(notifier->queue, token);
 }
+
+void tillerkv_defer_notifications(tillerkv_notifier* notifier) { notifier->queue->defer_signal(); }
 
 size_t tillerkv_take_notifications(tillerkv_notifier* notifier, uint64_t* tokens, size_t capacity, bool is_blocking) {
   while (capacity > 0) {

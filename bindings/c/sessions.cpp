@@ -27,7 +27,8 @@ tillerkv_future* start_opening(tillerkv_handle database, const tillerkv_session_
 }
 
 tillerkv_session export_session(const ResultBuilder& builder, const Session& session) {
-  return {create_handle({builder.database, session}), make_view(session.get_client_id()), session.get_generation()};
+  return {create_handle({builder.database, session}), make_view(session.get_client_id()), session.get_generation(),
+          session.has_cache_ranges()};
 }
 
 void convert_results(ResultBuilder& builder, const std::vector<SessionResult>& results) {

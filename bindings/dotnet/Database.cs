@@ -9,7 +9,7 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
     // Received and not yet yielded. The next reader continues with those that a disposed one has left.
     private readonly ConcurrentQueue<SessionEvent> unreadEvents = [];
 
-    private Database(NativeHandle handle) : base(handle) => ProcessExit.AddDatabase(this);
+    private Database(NativeHandle handle) : base(handle, isCached: false) => ProcessExit.AddDatabase(this);
 
     internal override Database Owner => this;
 

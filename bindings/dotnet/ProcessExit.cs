@@ -13,6 +13,7 @@ internal static class ProcessExit
     private static readonly TimeSpan DeliveryTimeout = TimeSpan.FromSeconds(5);
 
     private static readonly ConditionalWeakTable<Database, object?> Databases = [];
+    private static readonly ConditionalWeakTable<Exception, object?> CallErrors = [];
     private static readonly ConcurrentDictionary<object, Exception> UnseenErrors = [];
     private static int pendingCallCount;
     private static int reportCount;
@@ -22,11 +23,11 @@ internal static class ProcessExit
     {
         // Unloading precedes ProcessExit, so this handler follows those of the application, which may use a database.
         AssemblyLoadContext.Default.Unloading += _ => AppDomain.CurrentDomain.ProcessExit += (_, _) => FinishCalls();
-        TaskScheduler.UnobservedTaskException += (_, arguments) =>
+        TaskScheduler.UnobservedTaskException += (sender, arguments) =>
         {
-            foreach (var error in arguments.Exception.InnerExceptions.OfType<TillerKvException>())
+            foreach (var error in arguments.Exception.InnerExceptions)
             {
-                LogError("a task that nobody awaited has failed", error);
+                if (CallErrors.TryGetValue(error, out _)) LogError("a task that nobody awaited has failed", error);
             }
         };
     }
@@ -66,6 +67,7 @@ internal static class ProcessExit
 
         public UnseenFailure(Exception error)
         {
+            CallErrors.AddOrUpdate(error, null);
             // The process may end before the code that awaits the call can handle its error.
             if (isExiting) ReportFailure("a call has failed during the exit", error);
             else UnseenErrors[key] = error;

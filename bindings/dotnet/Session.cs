@@ -7,7 +7,7 @@ namespace TillerKv;
 /// </remarks>
 public sealed class Session : TransactionSource, IAsyncDisposable
 {
-    internal Session(NativeSession native, Database owner) : base(new(native.Handle)) =>
+    internal Session(NativeSession native, Database owner) : base(new(native.Handle), native.HasCacheRanges) =>
         (ClientId, Generation, Owner) = (native.ClientId.CopyBytes(), native.Generation, owner);
 
     public Bytes ClientId { get; }

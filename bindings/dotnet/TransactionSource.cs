@@ -6,7 +6,10 @@ namespace TillerKv;
 /// <summary>The operations that <see cref="Database"/> and <see cref="Session"/> share.</summary>
 public abstract class TransactionSource
 {
-    private protected TransactionSource(NativeHandle handle) => Handle = handle;
+    private readonly bool isCached;
+
+    private protected TransactionSource(NativeHandle handle, bool isCached) =>
+        (Handle, this.isCached) = (handle, isCached);
 
     internal NativeHandle Handle { get; }
     internal abstract Database Owner { get; }
@@ -121,11 +124,18 @@ public abstract class TransactionSource
                 failure = ExceptionDispatchInfo.Capture(error);
             }
             if (cancellationToken.IsCancellationRequested) tillerkv_abandon_run(attempt);
-            next = await tillerkv_finish_attempt(attempt, failure is not null).TakeNumberAsync(cancellationToken).ConfigureAwait(false);
+            next = await FinishAttempt(attempt, failure is not null).TakeNumberAsync(cancellationToken).ConfigureAwait(false);
             if (next != 0) continue;
             failure?.Throw();
             return result;
         }
+    }
+
+    private NativeFuture FinishAttempt(NativeHandle attempt, bool hasFailed)
+    {
+        if (!isCached) return tillerkv_finish_attempt(attempt, hasFailed);
+        // The session's next function then starts on this thread; see journal/c-api.md.
+        return Notifier.CallAndDeliver(() => tillerkv_finish_attempt(attempt, hasFailed));
     }
 
     // A first attempt may start on the caller's thread, which Dispose or the exit may later block.

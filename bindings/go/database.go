@@ -34,7 +34,7 @@ func Connect(addresses string, options *ConnectOptions) (*Database, error) {
 		cache_memory_bytes: C.uint64_t(given.CacheMemoryBytes),
 	}
 	return takeResult(C.tillerkv_connect(viewBytes([]byte(addresses)), native), nil, func(native result) *Database {
-		return &Database{source{getHandle(native)}}
+		return &Database{source{handle: getHandle(native)}}
 	})
 }
 

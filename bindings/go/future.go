@@ -46,13 +46,18 @@ func startNotifier() error {
 		tokens := make([]C.uint64_t, 1024)
 		// Read waits until the descriptor is readable each time that the function returns false.
 		panic(connection.Read(func(uintptr) bool {
-			for _, token := range tokens[:C.tillerkv_take_notifications(native, &tokens[0], C.size_t(len(tokens)), false)] {
-				close(takeChannel(token))
-			}
+			deliverNotifications(tokens)
 			return false
 		}))
 	}()
 	return nil
+}
+
+func deliverNotifications(buffer []C.uint64_t) {
+	count := C.tillerkv_take_notifications(notifier.native, &buffer[0], C.size_t(len(buffer)), false)
+	for _, token := range buffer[:count] {
+		close(takeChannel(token))
+	}
 }
 
 func takeChannel(token C.uint64_t) chan struct{} {

@@ -12,7 +12,10 @@ import (
 )
 
 // A source has the operations that Database and Session share.
-type source struct{ *handle }
+type source struct {
+	*handle
+	isCached bool
+}
 
 // BeginOptions are the options of Begin.
 type BeginOptions struct {
@@ -45,7 +48,7 @@ func (s *source) RunWithRecord(ctx context.Context, record *RunRecord, function 
 	if ctx.Err() != nil {
 		return newContextError(ctx, true)
 	}
-	return runAttempts(ctx, s.beginRun(ctx, record), function)
+	return s.runAttempts(ctx, s.beginRun(ctx, record), function)
 }
 
 // ReserveRun takes the next position in the order of a cached session, without waiting. Call the returned function
@@ -68,7 +71,7 @@ func (s *Session) ReserveRun(ctx context.Context, record *RunRecord) func(func(*
 			return &Error{Code: ErrInvalidArgument, Message: "the result of ReserveRun was called twice"}
 		}
 		runtime.SetFinalizer(reserved, nil)
-		return runAttempts(ctx, reserved.turn, function)
+		return s.runAttempts(ctx, reserved.turn, function)
 	}
 }
 
@@ -82,8 +85,8 @@ func (s *source) beginRun(ctx context.Context, record *RunRecord) future {
 	return C.tillerkv_begin_run(s.id, recordID, getTimeout(ctx))
 }
 
-func runAttempts(ctx context.Context, turn future, function func(*Transaction) error) error {
-	var run runState
+func (s *source) runAttempts(ctx context.Context, turn future, function func(*Transaction) error) error {
+	run := runState{isCached: s.isCached}
 	run.attempt, run.err = awaitResult(ctx, expiresByItself, turn, getNumber)
 	// runtime.Goexit in function can leave an attempt.
 	defer run.releaseAttempt()
@@ -94,8 +97,18 @@ func runAttempts(ctx context.Context, turn future, function func(*Transaction) e
 }
 
 type runState struct {
-	attempt uint64 // 0 once the run has ended with err.
-	err     error
+	attempt  uint64 // 0 once the run has ended with err.
+	err      error
+	isCached bool
+}
+
+func (run *runState) finishAttempt(hasFailed bool) future {
+	// The session's next function then starts on this thread; see journal/c-api.md.
+	if run.isCached {
+		C.tillerkv_defer_notifications(notifier.native)
+		defer deliverNotifications(make([]C.uint64_t, 32))
+	}
+	return C.tillerkv_finish_attempt(C.tillerkv_handle(run.attempt), C.bool(hasFailed))
 }
 
 func (run *runState) releaseAttempt() {
@@ -111,7 +124,7 @@ func (run *runState) runAttempt(ctx context.Context, function func(*Transaction)
 		if ctx.Err() != nil {
 			C.tillerkv_abandon_run(attempt)
 		}
-		next, err := awaitResult(ctx, expiresByItself, C.tillerkv_finish_attempt(attempt, C.bool(hasFailed)), getNumber)
+		next, err := awaitResult(ctx, expiresByItself, run.finishAttempt(hasFailed), getNumber)
 		run.releaseAttempt()
 		if run.attempt = next; next != 0 || err != nil {
 			run.err = err

@@ -19,7 +19,8 @@ type Session struct {
 }
 
 func convertSession(native C.tillerkv_session) *Session {
-	return &Session{source{newHandle(native.handle)}, copyBytes(native.client_id), uint64(native.generation)}
+	operations := source{newHandle(native.handle), bool(native.has_cache_ranges)}
+	return &Session{operations, copyBytes(native.client_id), uint64(native.generation)}
 }
 
 // SessionOptions are the options of OpenSession and OpenSessions.

@@ -134,6 +134,9 @@ int tillerkv_get_notifier_descriptor(const tillerkv_notifier* notifier);
 bool tillerkv_request_notification(tillerkv_future* future, tillerkv_notifier* notifier, uint64_t token);
 // Moves up to `capacity` tokens to `tokens`, and returns their count. With `is_blocking`, waits for at least one.
 size_t tillerkv_take_notifications(tillerkv_notifier* notifier, uint64_t* tokens, size_t capacity, bool is_blocking);
+// New tokens do not make the descriptor readable before the next tillerkv_take_notifications, which the caller must
+// call promptly. Around tillerkv_finish_attempt, this passes a cached session's turn on without waking a thread.
+void tillerkv_defer_notifications(tillerkv_notifier* notifier);
 
 // Databases
 
@@ -290,6 +293,7 @@ typedef struct {
   tillerkv_handle handle;  // 0 if `error` is set.
   tillerkv_bytes client_id;
   uint64_t generation;
+  bool has_cache_ranges;
   const tillerkv_error* error;  // Only from tillerkv_open_sessions.
   uint32_t event_kind;          // Only from tillerkv_read_session_events.
 } tillerkv_session;

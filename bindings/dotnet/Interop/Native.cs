@@ -30,6 +30,8 @@ internal static unsafe partial class Native
     internal static partial nint tillerkv_take_notifications(
         nint notifier, ulong* tokens, nint capacity, NativeBool isBlocking);
     [LibraryImport(Library)]
+    internal static partial void tillerkv_defer_notifications(nint notifier);
+    [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_connect(Bytes addresses, NativeConnectOptions options);
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_open_snapshot(

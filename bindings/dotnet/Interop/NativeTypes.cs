@@ -100,7 +100,7 @@ internal readonly record struct NativeRunOutcome(bool IsKnown, bool IsCommitted,
 internal readonly record struct NativeSessionRequest(NativeBytes ClientId, NativeArray CacheRanges);
 internal readonly record struct NativeSessionOptions(ulong PipelineDepth, nint Lease, ulong ExpectedOwner, NativeTimeout Timeout);
 internal readonly record struct NativeSession(
-    ulong Handle, NativeBytes ClientId, ulong Generation, nint Error, SessionEventKind EventKind);
+    ulong Handle, NativeBytes ClientId, ulong Generation, bool HasCacheRanges, nint Error, SessionEventKind EventKind);
 internal readonly record struct NativeLeaseOptions(
     NativeTimeout Ttl, NativeBytes Value, bool HasManualRenewal, NativeTimeout Timeout);
 internal readonly record struct NativeMessage(NativeBytes Value, NativeBytes MessageId, int AttemptCount);

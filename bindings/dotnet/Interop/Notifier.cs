@@ -18,7 +18,7 @@ internal static unsafe class Notifier
             if (notifier != 0) return;
             var created = tillerkv_create_notifier();
             if (created == 0) throw new TillerKvException(ErrorCode.IoError, $"eventfd: {Marshal.GetLastPInvokeErrorMessage()}");
-            new Thread(() => CompleteTasks(created)) { IsBackground = true, Name = "tillerkv-notify" }.UnsafeStart();
+            new Thread(() => RunThread(created)) { IsBackground = true, Name = "tillerkv-notify" }.UnsafeStart();
             notifier = created;
         }
     }
@@ -31,14 +31,30 @@ internal static unsafe class Notifier
         return completion.Task;
     }
 
-    private static void CompleteTasks(nint source)
+    /// <summary>Completes the tasks that become ready during the call on this thread.</summary>
+    public static NativeFuture CallAndDeliver(Func<NativeFuture> call)
+    {
+        tillerkv_defer_notifications(notifier);
+        try
+        {
+            return call();
+        }
+        finally
+        {
+            CompleteTasks(notifier, isBlocking: false);
+        }
+    }
+
+    private static void RunThread(nint source)
+    {
+        while (true) CompleteTasks(source, isBlocking: true);
+    }
+
+    private static void CompleteTasks(nint source, bool isBlocking)
     {
         var tokens = stackalloc ulong[BatchSize];
-        while (true)
-        {
-            var count = tillerkv_take_notifications(source, tokens, BatchSize, isBlocking: true);
-            for (var index = 0; index < count; ++index) CompleteTask(tokens[index]);
-        }
+        var count = tillerkv_take_notifications(source, tokens, BatchSize, isBlocking);
+        for (var index = 0; index < count; ++index) CompleteTask(tokens[index]);
     }
 
     private static void CompleteTask(ulong token)
