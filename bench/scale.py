@@ -6,6 +6,8 @@
 Run the same command on every machine, each with its own --host. The machines exchange start times and results
 through the cluster under test, and the first node prints the summaries and the verdict. The clocks must agree within
 100 ms. Without --host, this machine runs a process for each address, as a rehearsal.
+
+The servers outlive the command, so --steps and a new --run-name repeat a part of the test.
 """
 
 import argparse
@@ -16,6 +18,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from bench.local_cluster import Json
 from bench.machine import Machine, add_machine_options
@@ -25,6 +28,8 @@ from bench.machine_usage import UsageMeter
 STEP_TIMEOUT_SECONDS = 1800
 # Each machine's poll starts a process, so the interval grows with the machine count.
 POLLS_PER_SECOND = 200
+READER_COUNT = 8
+BULK_THREAD_COUNT = 8
 MIN_HELD_RATE_SHARE = 0.95
 
 
@@ -94,11 +99,15 @@ class Exchange:
         return attempt.stdout
 
     def set_value(self, key: str, value: Json) -> None:
-        self.repeat_command(["set", f"scale/{key}", "--file", "-"], json.dumps(value).encode())
+        self.repeat_command(["set", f"scale/{self.options.run_name}/{key}", "--file", "-"], json.dumps(value).encode())
 
     def wait_for_value(self, key: str) -> Json:
-        value: Json = json.loads(self.repeat_command(["get", f"scale/{key}", "--raw"]))
+        value: Json = json.loads(self.repeat_command(["get", f"scale/{self.options.run_name}/{key}", "--raw"]))
         return value
+
+    def wait_for_results(self, label: str, hosts: list[str]) -> list[Json]:
+        with ThreadPoolExecutor(READER_COUNT) as executor:
+            return list(executor.map(self.wait_for_value, (f"{label}/{host}" for host in hosts)))
 
 
 def list_missed_goals(phase: Phase, rate: float, summary: list[Json]) -> list[str]:
@@ -141,10 +150,10 @@ class ScaleTest:
         exchange.set_value(f"{label}/{options.host}", result)
         if not self.is_coordinator:
             return []
-        results = [exchange.wait_for_value(f"{label}/{host}") for host in options.nodes]
+        results = exchange.wait_for_results(label, options.nodes)
         seconds = round(time.time() - start_time, 1)
         exchange.set_value(f"{label}/end", {})
-        results += [exchange.wait_for_value(f"{label}/{host}") for host in options.tables]
+        results += exchange.wait_for_results(label, options.tables)
         summary = summarize_results(label, results)
         summary[0]["seconds"] = seconds
         print(*map(json.dumps, summary), sep="\n", flush=True)
@@ -165,15 +174,21 @@ class ScaleTest:
 
     def run_plan(self, plan: Plan) -> None:
         data_options = ["--actors", plan.actor_count, "--cold-bytes-per-actor", plan.cold_bytes_per_actor]
-        self.machine.start_server()
-        if self.is_coordinator:
-            self.machine.wait_until_healthy()
-        summary = self.run_step("load", lambda _: self.machine.run_bench("--load-only", *data_options))
-        if summary and summary[0]["seconds"] > plan.max_load_seconds:
-            self.missed_goals.append(f"load: {summary[0]['seconds']} s; expected at most {plan.max_load_seconds}")
+        bulk_options = [*data_options, "--threads", BULK_THREAD_COUNT]
+        steps = self.options.steps
+        if "start" in steps:
+            self.machine.start_server()
+            if self.is_coordinator:
+                self.machine.wait_until_healthy()
+        if "load" in steps:
+            summary = self.run_step("load", lambda _: self.machine.run_bench("--load-only", *bulk_options))
+            if summary and summary[0]["seconds"] > plan.max_load_seconds:
+                self.missed_goals.append(f"load: {summary[0]['seconds']} s; expected at most {plan.max_load_seconds}")
         for phase in plan.phases:
-            self.run_phase(phase, plan, data_options)
-        self.run_step("verify", lambda _: self.machine.run_bench("--verify-only", *data_options))
+            if phase.label in steps:
+                self.run_phase(phase, plan, data_options)
+        if "verify" in steps:
+            self.run_step("verify", lambda _: self.machine.run_bench("--verify-only", *bulk_options))
         if self.is_coordinator:
             verdict = {"verified": not self.failures, "failures": self.failures, "missed_goals": self.missed_goals}
             print(json.dumps(verdict), flush=True)
@@ -204,7 +219,13 @@ def main() -> None:
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, help="replaces the plan's value")
     parser.add_argument("--time-scale", type=float, default=1, help="factor for the duration of each phase")
     parser.add_argument("--opening-time", type=float, default=20, help="seconds in which a phase's sessions open")
+    parser.add_argument("--steps", nargs="+", help="of start, load, the plan's phases and verify; by default all")
+    parser.add_argument("--run-name", default="1", help="separates the results of commands that use one cluster")
     options = parser.parse_args()
+    steps = ["start", "load", *(phase.label for phase in PLANS[options.plan].phases), "verify"]
+    options.steps = options.steps or steps
+    if not set(options.steps) <= set(steps):
+        parser.error(f"--steps accepts only {' '.join(steps)}")
     if not (options.cluster_id and options.tables and options.nodes):
         parser.error("--cluster-id, --tables and --nodes are required")
     if not options.host:

@@ -6,6 +6,8 @@
    machine, 40 engines and all servers compete for 32 cores exactly during the takeover, so its figures say little.
 2. Which resource limits 40 engines in three zones above 60,000 commits/s? Loopback has no link limit.
 3. Is the speed of an import proportional to the number of table servers? On one machine they share one disk.
+4. Where do commits wait when 46 machines saturate? The stages that the servers time explain less than half of the latency, and one machine has no tunnels to profile.
+5. Does the brief hold with 3 TB? No single machine's disk holds it.
 
 All machines are virtual, on shared hosts, with a round trip of about 2 ms through tunnels that use their cores. Their processors differ by up
 to a factor of 2. Each figure is of one run.
