@@ -70,6 +70,19 @@ Result<std::string> read_directory_id(const Descriptor& directory, const std::st
   return fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
+// Returns the free bytes of the file system of `directory`, plus those of the files below it.
+std::uintmax_t measure_usable_bytes(const std::string& directory) {
+  std::uintmax_t byte_count = fs::space(directory).available;
+  // An unreadable file is left to its store, which reports and repairs it.
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, fs::directory_options::skip_permission_denied, error);
+       entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+    struct stat status{};
+    if (::lstat(entry->path().c_str(), &status) == 0) byte_count += status.st_size;
+  }
+  return byte_count;
+}
+
 // A tenth of a disk that also holds the rows, and a quarter of another one. The log's index takes about 100 bytes of
 // memory for each record, which counts as at least 4 KiB.
 std::size_t compute_default_log_retention(const std::string& log_directory, const std::string& data_directory) {
@@ -79,8 +92,9 @@ std::size_t compute_default_log_retention(const std::string& log_directory, cons
   const bool has_own_disk = ::stat(log_directory.c_str(), &log_status) == 0 &&
                             ::stat(data_directory.c_str(), &data_status) == 0 &&
                             log_status.st_dev != data_status.st_dev;
-  return std::min<std::size_t>(fs::space(log_directory).capacity / (has_own_disk ? 4 : 10),
-                               kMaxBytesPerMemoryByte * read_memory_limit_bytes());
+  return std::min<std::size_t>(
+      has_own_disk ? measure_usable_bytes(log_directory) / 4 : measure_usable_bytes(data_directory) / 10,
+      kMaxBytesPerMemoryByte * read_memory_limit_bytes());
 }
 
 constexpr std::string_view kOwnerPrefix = "owner-";
