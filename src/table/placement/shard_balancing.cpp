@@ -18,6 +18,8 @@ using Server = MovePlan::Server;
 constexpr double kMinRelativeWeight = 0.1;
 // A move is the best one to this many of the targets that can take a shard of its source.
 constexpr int kSampledTargetCount = 24;
+// A shard moves for its load only if the copy costs no more than 15 minutes of its operations, at about 1 KiB each.
+constexpr double kMaxCopiedBytesPerLoad = 900 * 1024;
 
 double compute_dot_product(Weight left, Weight right) { return left.size * right.size + left.load * right.load; }
 
@@ -144,7 +146,10 @@ class Balancer {
     const bool is_for_size = imbalance.difference.size > imbalance.tolerance &&
                              weight.size < imbalance.difference.size &&
                              weight.size >= kMinRelativeWeight * shard_weight_.get_mean().size;
-    if (!is_for_size && !imbalance.is_overloaded) return {};
+    const ShardUsage& usage = plan_.get_usage()[index];
+    const bool is_for_load = imbalance.is_overloaded &&
+                             static_cast<double>(usage.size_bytes) <= kMaxCopiedBytesPerLoad * usage.sustained_load;
+    if (!is_for_size && !is_for_load) return {};
     const double projection = compute_dot_product(weight, imbalance.difference);
     const double gain = projection - compute_dot_product(weight, weight);
     if (gain < projection / 2 || projection <= imbalance.tolerance * weight.get_sum()) return {};

@@ -171,6 +171,22 @@ TEST(ShardPlacementTest, IgnoresLoadNoiseOfManyServers) {
   EXPECT_EQ(move_count, 0);
 }
 
+TEST(ShardPlacementTest, MovesShardsForLoadOnlyIfLoadOutweighsCopy) {
+  const auto count_load_moves = [](std::uint64_t total_mebibytes) {
+    ModelCluster cluster(12);
+    cluster.options.max_shard_bytes = total_mebibytes * kMebibyte;
+    cluster.set_total_bytes(total_mebibytes * kMebibyte);
+    cluster.run_until_stable();
+    for (int key_index = 0; key_index < ModelCluster::kKeyCount; ++key_index) {
+      const int shard_index = find_shard_index(cluster.topology, ModelCluster::format_key(key_index));
+      cluster.key_loads[key_index] = contains_name(cluster.topology.shards(shard_index).replicas(), "t5") ? 10 : 0;
+    }
+    return count_moves(cluster, 5, [] {});
+  };
+  EXPECT_GT(count_load_moves(1'000), 0);
+  EXPECT_EQ(count_load_moves(100'000), 0);
+}
+
 TEST(ShardPlacementTest, IgnoresSpaceAmplificationOfSingleServers) {
   ModelCluster cluster(12);
   cluster.set_total_bytes(20'000 * kMebibyte);
