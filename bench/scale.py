@@ -190,7 +190,8 @@ class ScaleTest:
         if "verify" in steps:
             self.run_step("verify", lambda _: self.machine.run_bench("--verify-only", *bulk_options))
         if self.is_coordinator:
-            verdict = {"verified": not self.failures, "failures": self.failures, "missed_goals": self.missed_goals}
+            is_verified = "verify" in steps and not self.failures
+            verdict = {"verified": is_verified, "failures": self.failures, "missed_goals": self.missed_goals}
             print(json.dumps(verdict), flush=True)
 
 

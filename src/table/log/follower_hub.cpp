@@ -5,7 +5,7 @@
 namespace tillerkv {
 namespace {
 
-// At the publisher's highest message rate, each is about half busy.
+// At the publisher's highest message rate, each is at most a quarter busy.
 constexpr int kThreadCount = 4;
 
 }  // namespace

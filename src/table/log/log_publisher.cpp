@@ -12,9 +12,9 @@ namespace {
 constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
 constexpr std::uint64_t kFollowerWindowBytes = std::uint64_t{8} << 20;
 constexpr Duration kRecheckInterval = 5s;
-// Each message costs a system call on both sides. It delays the next publication by this long, which bounds that cost
-// for any number of followers and records. With 150 followers, each gets at most one message in 1.5 ms.
-constexpr Duration kMessageInterval = 10us;
+// Each message costs a packet, and a system call on both sides. It delays the next publication by this long, which
+// bounds that cost for any number of followers and records. With 200 followers, each gets at most one message in 8 ms.
+constexpr Duration kMessageInterval = 40us;
 // Unused time accumulates up to this, so that a few followers, or rare commits, never wait.
 constexpr Duration kMaxPublicationCredit = 2ms;
 

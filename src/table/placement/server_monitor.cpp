@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
+#include "protocol/status_interval.h"
 
 namespace tillerkv {
 namespace {
 
 // About the duration of a move.
 constexpr Duration kDiskWindow = 60s;
-constexpr Duration kMinSuspicionTimeout = 20ms;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Identity identity, std::string nam
       name_(std::move(name)),
       idle_timeout_(idle_timeout),
       handle_change_(std::move(handle_change)),
-      detector_(loop, {.min_timeout = kMinSuspicionTimeout, .max_timeout = idle_timeout},
+      detector_(loop, {.min_timeout = kMinStatusInterval, .max_timeout = idle_timeout},
                 {.send_probe = [this](std::uint64_t id) { link_->send_message(create_ping(id)); },
                  .handle_change =
                      [this] {
@@ -30,7 +30,15 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Identity identity, std::string nam
                  .owes_reply = [this] { return is_status_expected_; }}),
       outage_start_(loop.get_time()) {}
 
-void ServerMonitor::expect_status() {
+void ServerMonitor::request_status() {
+  proto::Message message;
+  message.mutable_shard_status_request();
+  link_->send_message(message);
+}
+
+void ServerMonitor::expect_status(int server_count) {
+  // The next unrequested status could arrive after the detector's timeout.
+  if (status_ && !is_status_expected_ && compute_status_interval(server_count) > kMinStatusInterval) request_status();
   is_status_expected_ = status_.has_value();
   detector_.record_request();
 }
@@ -47,9 +55,7 @@ void ServerMonitor::update_address(const proto::Server& server, const std::strin
   handle_close();
   Channel::Handlers handlers;
   handlers.handle_open = [this] {
-    proto::Message message;
-    message.mutable_shard_status_request();
-    link_->send_message(message);
+    request_status();
     detector_.measure_round_trip();
   };
   handlers.handle_message = [this](proto::Message& message) -> Result<void> {

@@ -193,7 +193,8 @@ void ServerSupervisor::update_throttle() {
   if (get_committed_offset() > state_->limit_offset) throttle_time_ = loop_.get_time();
   if (!limit) return state_->limit_offset.store(std::numeric_limits<std::int64_t>::max());
   ServerMonitor& monitor = monitors_.at(limit->server_name);
-  if (std::cmp_less(limit->offset - get_committed_offset(), options_.max_apply_lag_bytes / 2)) monitor.expect_status();
+  if (std::cmp_less(limit->offset - get_committed_offset(), options_.max_apply_lag_bytes / 2))
+    monitor.expect_status(topology_->servers_size());
   const proto::ShardStatus& status = *monitor.get_status();
   std::string reason = fmt::format("table server {} is more than {} bytes behind the log", limit->server_name,
                                    options_.max_apply_lag_bytes);

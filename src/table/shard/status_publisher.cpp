@@ -1,11 +1,11 @@
 #include "table/shard/status_publisher.h"
 
 #include "protocol/log_record.h"
+#include "protocol/status_interval.h"
 
 namespace tillerkv {
 namespace {
 
-constexpr Duration kStatusInterval = 20ms;
 // After this long without activity, only the statuses with a shard list are sent.
 constexpr Duration kIdleDelay = 1s;
 constexpr Duration kShardListInterval = 500ms;
@@ -70,7 +70,9 @@ void StatusPublisher::send_statuses() {
   }
   std::erase_if(subscribers_,
                 [](const auto& entry) { return entry.second.is_single && entry.second.expiry_time != Instant(); });
-  if (!subscribers_.empty()) timer_->start(kStatusInterval);
+  if (subscribers_.empty()) return;
+  const TopologyPtr topology = state_.view.get_value()->layout.topology;
+  timer_->start(compute_status_interval(topology ? topology->servers_size() : 0));
 }
 
 std::optional<proto::ShardStatus> StatusPublisher::create_status() const {
