@@ -284,3 +284,20 @@ groups:
         annotations:
           summary: "A restore has stopped, and the cluster refuses clients"
           runbook: docs/operations.md#tillerkvrestoreincomplete
+
+      - alert: TillerkvArchiveLag
+        expr: |-
+          max by (job) (tillerkv_archive_lag_seconds) > 30
+          or max by (job) (max_over_time(tillerkv_archive_lag_seconds[1d])) unless on (job) tillerkv_archive_lag_seconds
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive lacks recent commits, or its writer has stopped"
+          runbook: docs/operations.md#tillerkvarchivelag
+
+      - alert: TillerkvArchiveGap
+        expr: tillerkv_archive_gap_age_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive has versions that cannot be restored"
+          runbook: docs/operations.md#tillerkvarchivegap

@@ -561,3 +561,33 @@ tests:
             exp_annotations:
               summary: a has repaired a damaged row file
               runbook: docs/operations.md#tillerkvdamagedrows
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_archive_lag_seconds{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_archive_lag_seconds{job="tillerkv",instance="a"}'
+        values: 0+1x120
+      - series: 'tillerkv_archive_lag_seconds{job="tillerkv-stopped",instance="a"}'
+        values: 1x30 stale
+      - series: 'tillerkv_archive_gap_age_seconds{job="tillerkv-healthy",instance="a"}'
+        values: 9000+10x120
+      - series: 'tillerkv_archive_gap_age_seconds{job="tillerkv",instance="a"}'
+        values: 0+10x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvArchiveLag
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: critical}
+            exp_annotations: &archive_lag
+              summary: The archive lacks recent commits, or its writer has stopped
+              runbook: docs/operations.md#tillerkvarchivelag
+          - exp_labels: {job: tillerkv-stopped, severity: critical}
+            exp_annotations: *archive_lag
+      - eval_time: 18m
+        alertname: TillerkvArchiveGap
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The archive has versions that cannot be restored
+              runbook: docs/operations.md#tillerkvarchivegap

@@ -1,5 +1,5 @@
-foreach(name zstd absl_time absl_time_zone absl_civil_time absl_strings absl_strings_internal absl_int128)
+foreach(name zstd expat absl_time absl_time_zone absl_civil_time absl_strings absl_strings_internal absl_int128)
   find_library(${name}_LIBRARY lib${name}.a REQUIRED)
   list(APPEND archive_libraries ${${name}_LIBRARY})
 endforeach()
-tillerkv_add_library(archive tillerkv_import ${archive_libraries})
+tillerkv_add_library(archive ${archive_libraries} tillerkv_import ${CMAKE_DL_LIBS})

@@ -52,8 +52,9 @@ class Reader final : public ArchiveReader {
   ArchiveSummary get_summary() const override {
     const std::lock_guard lock(mutex_);
     const proto::BackupManifest& header = manifest_.get_header();
-    return {header.backup_id(), header.cluster_id(),        header.start_time_seconds(),
-            header.has_state(), manifest_.list_intervals(), manifest_.list_log_intervals()};
+    return {header.backup_id(),  header.cluster_id(),        header.start_time_seconds(),
+            header.has_state(),  manifest_.list_intervals(), manifest_.list_log_intervals(),
+            header.instance_id()};
   }
 
   Result<ArchiveSummary> refresh_summary() const override {
@@ -257,7 +258,7 @@ class Reader final : public ArchiveReader {
   mutable CountingTarget target_;
   mutable std::mutex mutex_;
   mutable ManifestStore store_{target_};
-  const Manifest& manifest_ = store_.get_manifest();
+  const ArchiveManifest& manifest_ = store_.get_manifest();
 };
 
 }  // namespace

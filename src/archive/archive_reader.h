@@ -38,6 +38,7 @@ struct ArchiveSummary {
   std::vector<RestorableInterval> intervals;
   // Ascending, and not empty. Each restorable interval is inside one of them.
   std::vector<LogInterval> log_intervals;
+  std::uint64_t instance_id = 0;  // Of the cluster; 0 if it is unknown.
 };
 
 // The unit of parallel work. The counts are those of its row files, without the log, so read_rows may yield any amount.

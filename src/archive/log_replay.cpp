@@ -4,6 +4,7 @@
 
 #include "archive/format/log_file.h"
 #include "archive/format/row_file.h"
+#include "common/test_hooks.h"
 
 namespace tillerkv {
 namespace {
@@ -51,7 +52,8 @@ class LogReplay {
   }
 
   Result<void> replay_key(std::string_view key, std::optional<std::string_view> value) {
-    MutationPosition applied_position{slice_->file->version(), UINT64_MAX};
+    MutationPosition applied_position{is_safeguard_enabled("archive_slice_version") ? slice_->file->version() : 0,
+                                      UINT64_MAX};
     while (!range_clears_.empty() && range_clears_.top().second <= key) range_clears_.pop();
     if (!range_clears_.empty() && range_clears_.top().first > applied_position) {
       applied_position = range_clears_.top().first;

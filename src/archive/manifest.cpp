@@ -22,7 +22,7 @@ std::vector<FileSlice> assign_slices(const KeyRange& range, std::span<const Back
   return slices;
 }
 
-void Manifest::apply_update(proto::BackupManifest update) {
+void ArchiveManifest::apply_update(proto::BackupManifest update) {
   if (!update.has_previous_checksum()) {
     row_files_.clear();
     log_files_.clear();
@@ -45,8 +45,8 @@ void Manifest::apply_update(proto::BackupManifest update) {
   header_ = update;  // A move would keep the memory of the cleared lists.
 }
 
-proto::BackupManifest Manifest::expand_update(proto::BackupManifest update) const {
-  Manifest next = *this;
+proto::BackupManifest ArchiveManifest::expand_update(proto::BackupManifest update) const {
+  ArchiveManifest next = *this;
   next.apply_update(std::move(update));
   proto::BackupManifest whole = next.header_;
   for (const BackupFilePtr& file : next.list_files())
@@ -54,13 +54,13 @@ proto::BackupManifest Manifest::expand_update(proto::BackupManifest update) cons
   return whole;
 }
 
-bool Manifest::contains_file(const proto::BackupFile& file) const {
+bool ArchiveManifest::contains_file(const proto::BackupFile& file) const {
   if (!is_log_file(file)) return row_files_.contains({file.epoch(), file.number()});
   const auto entry = log_files_.find(file.version());
   return entry != log_files_.end() && get_file_name(*entry->second) == get_file_name(file);
 }
 
-std::vector<BackupFilePtr> Manifest::list_files() const {
+std::vector<BackupFilePtr> ArchiveManifest::list_files() const {
   std::vector<BackupFilePtr> files;
   files.reserve(row_files_.size() + log_files_.size());
   for (const auto& [id, file] : row_files_) files.push_back(file);
@@ -68,7 +68,7 @@ std::vector<BackupFilePtr> Manifest::list_files() const {
   return files;
 }
 
-std::vector<BackupFilePtr> Manifest::list_row_files(const KeyRange& range) const {
+std::vector<BackupFilePtr> ArchiveManifest::list_row_files(const KeyRange& range) const {
   std::vector<BackupFilePtr> files;
   for (const auto& [id, file] : row_files_) {
     if (file->begin() < range.end && range.begin < file->end()) files.push_back(file);
@@ -77,7 +77,7 @@ std::vector<BackupFilePtr> Manifest::list_row_files(const KeyRange& range) const
   return files;
 }
 
-std::vector<BackupFilePtr> Manifest::list_log_files(const LogInterval& versions) const {
+std::vector<BackupFilePtr> ArchiveManifest::list_log_files(const LogInterval& versions) const {
   std::vector<BackupFilePtr> files;
   for (auto next = log_files_.upper_bound(versions.after_version); next != log_files_.end(); ++next) {
     if (std::max(next->second->after_version(), versions.after_version) >= versions.last_version) break;
@@ -86,14 +86,14 @@ std::vector<BackupFilePtr> Manifest::list_log_files(const LogInterval& versions)
   return files;
 }
 
-std::vector<FileSlice> Manifest::select_slices(const KeyRange& range, Version version) const {
+std::vector<FileSlice> ArchiveManifest::select_slices(const KeyRange& range, Version version) const {
   std::vector<BackupFilePtr> files = list_row_files(range);
   std::erase_if(files,
                 [&](const BackupFilePtr& file) { return std::max(file->version(), file->min_version()) > version; });
   return assign_slices(range, files);
 }
 
-std::vector<RestorableInterval> Manifest::list_intervals() const {
+std::vector<RestorableInterval> ArchiveManifest::list_intervals() const {
   if (!header_.has_state()) {
     const std::uint64_t time_ms = static_cast<std::uint64_t>(header_.start_time_seconds()) * 1000;
     return {{header_.version(), header_.version(), time_ms, time_ms}};
@@ -115,7 +115,7 @@ std::vector<RestorableInterval> Manifest::list_intervals() const {
   return intervals;
 }
 
-std::vector<LogInterval> Manifest::list_log_intervals() const {
+std::vector<LogInterval> ArchiveManifest::list_log_intervals() const {
   if (!header_.has_state()) return {{header_.version(), header_.version()}};
   std::vector<LogInterval> intervals;
   Version after_version = get_state().log_after_version();

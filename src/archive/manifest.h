@@ -20,7 +20,7 @@ struct FileSlice {
 std::vector<FileSlice> assign_slices(const KeyRange& range, std::span<const BackupFilePtr> files);
 
 // Performs no I/O. Not thread-safe.
-class Manifest {
+class ArchiveManifest {
  public:
   using LogFiles = std::map<Version, BackupFilePtr>;  // By their last version.
 

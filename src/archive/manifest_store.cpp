@@ -112,6 +112,16 @@ Result<void> ManifestStore::load_updates() {
   return result && manifest_.get_header().backup_id() == 0 ? load_backup_manifest() : result;
 }
 
+Result<void> ManifestStore::check_fencing(std::uint64_t writer_id) {
+  const std::string name = fmt::format("{}{:016x}.probe", kDirectory, writer_id);
+  RETURN_IF_ERROR(target_.create_object(name, "first"));
+  Result<void> repetition = target_.create_object(name, "second");
+  RETURN_IF_ERROR(target_.remove_object(name));
+  if (!repetition) return repetition.error().code == ErrorCode::conflict ? Result<void>() : repetition;
+  return make_error(ErrorCode::invalid_argument,
+                    "{} ignores conditional writes (If-None-Match), which an archive needs", target_.get_location());
+}
+
 Result<void> ManifestStore::append_update(proto::BackupManifest update) {
   const std::uint64_t number = number_ + 1;
   update.set_previous_checksum(checksum_);
@@ -123,11 +133,14 @@ Result<void> ManifestStore::append_update(proto::BackupManifest update) {
   Result<void> creation = target_.create_object(kDirectory + format_number(number), *content);
   if (!creation && creation.error().code != ErrorCode::conflict) return creation;
   // Creation also succeeds if another writer has used and removed `number`. A higher one exists then.
-  auto numbers = list_numbers(whole ? 0 : number);
+  auto numbers = list_numbers(whole ? 0 : number_ - 1);
   RETURN_IF_ERROR(numbers);
   if (!creation || (!numbers->empty() && numbers->back() > number)) {
     return make_error(ErrorCode::session_fenced, "this writer is fenced: another one has opened the archive in {}",
                       target_.get_location());
+  }
+  if (number_ != 0 && !std::ranges::binary_search(*numbers, number_)) {
+    return make_error(ErrorCode::corruption, "the manifests of {} have been removed", target_.get_location());
   }
   if (whole) {
     next_whole_number_ =

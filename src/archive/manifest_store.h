@@ -15,9 +15,11 @@ class ManifestStore {
  public:
   explicit ManifestStore(Target& target) : target_(target) {}
 
-  const Manifest& get_manifest() const { return manifest_; }
+  const ArchiveManifest& get_manifest() const { return manifest_; }
   // Reads what is new. The manifest stays empty if the target has none.
   Result<void> load_updates();
+  // Fails if the target ignores the condition of create_object, as some S3-compatible servers do.
+  Result<void> check_fencing(std::uint64_t writer_id);
   // Durably appends `update`: the whole header, and the added and removed files. Fails with session_fenced if another
   // writer has appended since load_updates. After any other error the update may be stored.
   Result<void> append_update(proto::BackupManifest update);
@@ -30,7 +32,7 @@ class ManifestStore {
   void remove_obsolete_manifests();
 
   Target& target_;
-  Manifest manifest_;
+  ArchiveManifest manifest_;
   std::uint64_t number_ = 0;
   std::uint64_t checksum_ = 0;
   std::uint64_t next_whole_number_ = 0;

@@ -14,6 +14,7 @@ function(add_fuzzer name run_count)
   add_test(NAME fuzz_${name} COMMAND ${name}_fuzzer -seed=1 -runs=${run_count} -max_len=1024 -len_control=0 -verbosity=0)
 endfunction()
 
+add_fuzzer(archive 20000 tillerkv_archive)
 add_fuzzer(client_record 100000 tillerkv_leader)
 add_fuzzer(commit_request 100000 tillerkv_leader)
 add_fuzzer(import 30000 tillerkv_table)

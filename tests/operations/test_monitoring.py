@@ -62,7 +62,8 @@ def test_servers_export_every_metric_that_rules_use(cluster):
     for server in cluster.servers:
         run_promtool("check", "metrics", input=send_request(server.metrics_address, "/metrics")[1])
         names |= {name.partition("{")[0] for name in get_metrics(server)}
-    assert set(re.findall(r"tillerkv_\w+", RULES_PATH.read_text())) <= names
+    # test_archive.py checks the metrics of the archive's writer.
+    assert set(re.findall(r"tillerkv_(?!archive_)\w+", RULES_PATH.read_text())) <= names
 
 
 def test_metrics_count_aborts_and_latency_by_stage(cluster):

@@ -47,7 +47,7 @@ foreach(safeguard claim_version exclusive_claim fence_by_lease lease_path_search
 endforeach()
 math(EXPR import_seed_count "${seed_count} / 5")
 add_test(NAME simulation_import_seeds COMMAND simulator --imports --count ${import_seed_count})
-foreach(safeguard import_emptiness import_totals)
+foreach(safeguard archive_slice_version import_emptiness import_totals)
   add_test(NAME safeguard_${safeguard} COMMAND simulator --imports --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()
 add_test(NAME safeguard_roll_back_outcomes

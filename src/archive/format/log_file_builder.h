@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/format/log_file.h"
+#include "protocol/log_record.h"
 
 namespace tillerkv {
 
@@ -11,6 +12,11 @@ struct LogBatch {
   std::string_view entries;  // For decode_entries.
   bool is_import = false;    // Its only mutation clears the imported range.
 };
+
+inline LogBatch convert_log_record(const LogRecord& record) {
+  const RecordHeader& header = record.get_header();
+  return {header.last_version, header.commit_time_ms, record.get_entries(), record.find_publication() != nullptr};
+}
 
 struct EncodedLogFile {
   proto::BackupFile file;  // Without an epoch and a number.

@@ -1,29 +1,56 @@
+#include <fmt/chrono.h>
+
+#include "archive/manifest.h"
+#include "archive/writer/one_time_backup.h"
 #include "backup/backup.h"
 #include "cli/admin/cluster_state.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/continuous_backup_command.h"
 #include "cli/commands/transfer_options.h"
+#include "cli/support/local_path.h"
 #include "cli/support/process.h"
+#include "cli/support/text.h"
 
 namespace tillerkv::cli {
 namespace {
 
 constexpr Duration kStatusTimeout = 2s;
+constexpr double kMaxRetentionDays = 36'500;
 
-Result<ExitCode> run_backup(const TransferArguments& arguments, bool is_json) {
-  const Instant start_time = std::chrono::steady_clock::now();
-  Result<Database> database = connect_client(arguments.client);
-  RETURN_IF_ERROR(database);
-  const ClusterState state = collect_cluster_state(arguments.client.node_addresses, {}, kStatusTimeout);
-  Result<Descriptor> lock = lock_directory(arguments.directory);
-  RETURN_IF_ERROR(lock);
-  std::vector<Database> databases = {*database};
-  for (ClientArguments client = arguments.client; std::ssize(databases) < arguments.thread_count;) {
-    std::ranges::rotate(client.node_addresses, client.node_addresses.begin() + 1);
-    database = connect_client(client);
+struct BackupArguments {
+  TransferArguments transfer;
+  std::string location;
+  bool is_continuous = false;
+  double retention_days = 30;
+  std::string metrics_address;
+};
+
+Result<BackupSource> connect_source(const TransferArguments& arguments) {
+  BackupSource source;
+  source.describe_cluster = [addresses = arguments.client.node_addresses] {
+    ClusterState state = collect_cluster_state(addresses, {}, kStatusTimeout);
+    return ClusterDescription{std::move(state.cluster_id), std::move(state.topology)};
+  };
+  for (ClientArguments client = arguments.client; std::ssize(source.databases) < arguments.thread_count;) {
+    Result<Database> database = connect_client(client);
     RETURN_IF_ERROR(database);
-    databases.push_back(*database);
+    source.databases.push_back(*database);
+    std::ranges::rotate(client.node_addresses, client.node_addresses.begin() + 1);
   }
-  auto manifest = write_backup(databases, state.cluster_id, state.topology, BackupDirectory(arguments.directory),
+  return source;
+}
+
+Result<ExitCode> run_one_time_backup(const std::shared_ptr<Target>& target, const TransferArguments& arguments,
+                                     bool is_json) {
+  const Instant start_time = std::chrono::steady_clock::now();
+  Result<BackupSource> source = connect_source(arguments);
+  RETURN_IF_ERROR(source);
+  const std::string& path = target->get_location();
+  if (is_s3_location(path)) return make_error(ErrorCode::invalid_argument, "{}", check_local_path(path));
+  Result<Descriptor> lock = lock_directory(path);
+  RETURN_IF_ERROR(lock);
+  const ClusterDescription cluster = source->describe_cluster();
+  auto manifest = write_backup(source->databases, cluster.cluster_id, cluster.topology, BackupDirectory(path),
                                get_transfer_options(arguments));
   RETURN_IF_ERROR(manifest);
   print_lost_ranges(*manifest);
@@ -34,12 +61,45 @@ Result<ExitCode> run_backup(const TransferArguments& arguments, bool is_json) {
   return ExitCode::success;
 }
 
+Result<ExitCode> run_backup(const BackupArguments& arguments, bool is_json) {
+  Result<std::shared_ptr<Target>> target = open_target(arguments.location);
+  RETURN_IF_ERROR(target);
+  if (!arguments.is_continuous) return run_one_time_backup(*target, arguments.transfer, is_json);
+  if (std::isnan(arguments.retention_days) || arguments.retention_days <= 0 ||
+      arguments.retention_days > kMaxRetentionDays) {
+    return make_error(ErrorCode::invalid_argument, "--retention-days {} must be above 0 and at most {}",
+                      arguments.retention_days, kMaxRetentionDays);
+  }
+  return run_continuous_backup(
+      **target,
+      {.policy = {.retention_ms = static_cast<std::uint64_t>(arguments.retention_days * 24h / 1ms)},
+       .metrics_address = arguments.metrics_address,
+       .transfer = get_transfer_options(arguments.transfer),
+       .connect_source = std::bind_front(connect_source, arguments.transfer)},
+      is_json);
+}
+
 }  // namespace
 
 void add_backup_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("backup", "Write a consistent snapshot of a running cluster to a directory");
-  const auto arguments = std::make_shared<TransferArguments>();
-  add_transfer_options(command, *arguments, "A new or empty directory");
+  CLI::App& command =
+      *app.add_subcommand("backup", "Write a snapshot of a running cluster, or archive all its commits");
+  const auto arguments = std::make_shared<BackupArguments>();
+  command.add_option("target", arguments->location, "A directory or s3://BUCKET/PREFIX")
+      ->required()
+      ->check(check_target_location);
+  add_transfer_options(command, arguments->transfer);
+  CLI::Option* continuous =
+      command.add_flag("--continuous", arguments->is_continuous, "Start or resume an archive, and run until stopped");
+  command
+      .add_option("--retention-days", arguments->retention_days,
+                  "Remove older versions from the archive; may be a fraction")
+      ->needs(continuous);
+  command
+      .add_option("--metrics-listen", arguments->metrics_address,
+                  "Serve /metrics over plain HTTP; HOST is 127.0.0.1 if omitted")
+      ->type_name("[HOST:]PORT")
+      ->needs(continuous);
   set_action(command, [arguments](bool is_json) { return run_backup(*arguments, is_json); });
 }
 

@@ -27,6 +27,8 @@ ChangeMutation::Type convert_type(MutationType type) {
   std::unreachable();
 }
 
+}  // namespace
+
 void append_clipped_mutation(const Mutation& mutation, const KeyRange& range, bool is_import,
                              std::vector<ChangeMutation>& mutations) {
   const ChangeMutation::Type type = convert_type(mutation.type);
@@ -45,8 +47,6 @@ void append_clipped_mutation(const Mutation& mutation, const KeyRange& range, bo
     }
   }
 }
-
-}  // namespace
 
 proto::Message encode_log_query(const LogQuery& query) {
   proto::Message message;

@@ -42,6 +42,9 @@ Future<LogPage> read_log_page(const RawClient& client, const LogQuery& query);
 proto::Message encode_log_query(const LogQuery& query);
 Result<LogPage> decode_log_page(Response& response);
 
+// Appends the part of `mutation` inside `range`, if there is one.
+void append_clipped_mutation(const Mutation& mutation, const KeyRange& range, bool is_import,
+                             std::vector<ChangeMutation>& mutations);
 // Appends the commits of `record` that `query` selects, clipped to its range. Omits system mutations.
 void append_changes(const LogRecord& record, const LogQuery& query, std::vector<Change>& changes);
 

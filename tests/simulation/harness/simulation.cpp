@@ -5,6 +5,7 @@
 #include "protocol/topology.h"
 #include "tests/simulation/harness/fault_injector.h"
 #include "tests/simulation/harness/replica_check.h"
+#include "tests/simulation/harness/simulated_archiver.h"
 #include "tests/simulation/harness/tolerated_faults.h"
 #include "tests/simulation/harness/zone_faults.h"
 
@@ -89,6 +90,11 @@ void Simulation::start_workload() {
   client_loop_.post([this] { workload_->start_actions(); });
 }
 
+void Simulation::start_archiver() {
+  archiver_ = std::make_unique<SimulatedArchiver>(client_loop_, connect_client(cluster_.get_nodes().front()));
+  client_loop_.post([this] { archiver_->start_step(); });
+}
+
 Result<void> Simulation::wait_for_progress(std::string_view description, absl::FunctionRef<bool()> condition,
                                            Duration timeout) {
   for (const Duration deadline = scheduler_.get_time() + timeout; !condition(); scheduler_.run_for(kPollInterval)) {
@@ -123,6 +129,11 @@ Result<void> Simulation::finish_run(const checker::CheckOptions& checks) {
     if (!result && result.error().code == ErrorCode::timeout) {
       result = make_error(kNoProgress, "no progress: {}\n{}", result.error().message, monitor_.describe_tables());
     }
+  }
+  if (result && archiver_) {
+    archiver_->request_stop();
+    result = wait_for_progress("the archive", [&] { return archiver_->has_stopped(); }, kRecoveryTimeout);
+    if (result) result = archiver_->record_restores(history_);
   }
   const bool is_complete = result || result.error().code != kNoProgress;
   if (result) result = wait_for_replicas();
@@ -175,6 +186,7 @@ SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
   const SimulatedScheduler& scheduler = simulation.get_scheduler();
   if (Result<void> started = simulation.start_cluster(); !started) return {started};
   simulation.start_workload();
+  if (focus.has_imports) simulation.start_archiver();
   Result<void> result =
       checks_availability ? run_availability_check(simulation, focus.has_zone_faults) : run_random_faults(simulation);
   if (result) result = check_replicas(simulation.get_cluster(), simulation.get_monitor());

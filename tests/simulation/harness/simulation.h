@@ -10,6 +10,8 @@
 
 namespace tillerkv::simulation {
 
+class SimulatedArchiver;
+
 // The code of a failure to make progress. Every other error of a run is a safety violation.
 inline constexpr ErrorCode kNoProgress = ErrorCode::unavailable;
 
@@ -28,6 +30,8 @@ class Simulation {
   // Starts the servers other than the spares, and creates the cluster.
   Result<void> start_cluster();
   void start_workload();
+  // finish_run then also checks restores from an archive.
+  void start_archiver();
   // Requires a new commit of the workload within 10 s.
   Result<void> wait_for_commit();
   // Requires that every log member becomes verified and that every replica catches up.
@@ -59,6 +63,7 @@ class Simulation {
   EventLoop& client_loop_;
   std::vector<Database> databases_;
   std::unique_ptr<checker::Workload> workload_;
+  std::unique_ptr<SimulatedArchiver> archiver_;
 };
 
 struct SeedResult {

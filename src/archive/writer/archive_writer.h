@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "archive/format/log_file_builder.h"
+#include "archive/manifest_store.h"
+#include "archive/writer/planning.h"
+
+namespace tillerkv {
+
+struct WriterIdentity {
+  std::string cluster_id;
+  std::uint64_t instance_id = 0;
+  std::uint64_t writer_id = 0;  // Random, and not 0.
+  std::int64_t start_time_seconds = 0;
+  // This writer has opened the archive before, so it must not take it back from another one.
+  bool is_resuming = false;
+};
+
+// Changes a continuous archive. It reads no clock and starts no thread. The methods may run concurrently, but none
+// with itself, append_log not with skip_log, and merge_log not with expire_files. After a failed write of a manifest,
+// every change fails, and the archive must be opened again.
+class ArchiveWriter {
+ public:
+  ArchiveWriter(Target& target, const ArchivePolicy& policy) : target_(target), policy_(policy), store_(target) {}
+
+  // Creates the archive, or fences its writer. `confirm_version` yields the cluster's current version.
+  Result<void> open_archive(const WriterIdentity& identity, const std::function<Result<Version>()>& confirm_version);
+  // Removes the files that earlier writers wrote and did not publish, or unlisted and did not remove.
+  Result<void> remove_orphaned_files();
+
+  // `log` holds all batches from the archive's last version through `last_version`. See ArchiveState.last_time_ms.
+  Result<void> append_log(LogFileBuilder log, Version last_version, std::uint64_t last_time_ms);
+  // Records that the commits from the archive's last version through `version` cannot be read.
+  Result<void> skip_log(Version version);
+  // Writes the packed `rows` of `file`, which has a range, a version and a time. The next manifest lists it.
+  // It may run concurrently with itself.
+  Result<void> add_row_file(proto::BackupFile file, std::string_view rows);
+  // Lists the added row files, and ends the gaps that they cover; see close_covered_gaps.
+  Result<void> publish_row_files(Version unreadable_version = 0);
+
+  // Both return whether they have removed files.
+  Result<bool> merge_log();
+  Result<bool> expire_files(std::uint64_t now_ms);
+
+  template <typename Function>
+  auto inspect_manifest(const Function& inspect) const {
+    const std::lock_guard lock(mutex_);
+    return std::invoke(inspect, store_.get_manifest());
+  }
+
+ private:
+  Result<void> claim_archive(const WriterIdentity& identity, const std::function<Result<Version>()>& confirm_version);
+  Result<void> write_file(proto::BackupFile& file, std::string_view content);
+  // Both require the lock, which the second releases.
+  Result<void> commit_update();
+  Result<bool> commit_removal(std::span<const BackupFilePtr> files, std::unique_lock<std::mutex>& lock);
+
+  Target& target_;
+  ArchivePolicy policy_;
+  std::uint64_t epoch_ = 0;
+  std::atomic<std::uint64_t> file_count_ = 0;
+
+  mutable std::mutex mutex_;
+  ManifestStore store_;
+  proto::BackupManifest update_;  // The next one.
+  Result<void> commit_result_;
+};
+
+}  // namespace tillerkv

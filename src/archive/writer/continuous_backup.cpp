@@ -1,0 +1,154 @@
+#include "archive/writer/continuous_backup.h"
+
+#include "archive/timestamps.h"
+
+namespace tillerkv {
+namespace {
+
+// With the time to write a file, this bounds the commits that are lost with the whole cluster.
+constexpr Duration kFlushInterval = 500ms;
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kFullBufferDelay = 5ms;
+constexpr Duration kRetryDelay = 1s;
+
+// Planning holds the manifest's lock for a time that grows with the retention period.
+Duration choose_planning_interval(const ArchivePolicy& policy) {
+  return std::clamp<Duration>(std::chrono::milliseconds(policy.retention_ms / 1000), kFlushInterval, 30s);
+}
+
+// A replica that lacks a version answers `unavailable` until the request times out.
+bool is_version_unreadable(const Error& error) {
+  return error.code == ErrorCode::transaction_too_old || error.code == ErrorCode::unavailable ||
+         error.code == ErrorCode::timeout;
+}
+
+std::vector<proto::ArchiveGap> list_open_gaps(const ArchiveManifest& manifest) {
+  std::vector<proto::ArchiveGap> gaps;
+  for (const proto::ArchiveGap& gap : manifest.get_state().gaps()) {
+    if (gap.end_version() == 0) gaps.push_back(gap);
+  }
+  return gaps;
+}
+
+}  // namespace
+
+ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, const ArchivePolicy& policy,
+                                   TransferOptions options)
+    : source_(std::move(source)),
+      writer_(writer),
+      policy_(policy),
+      options_(std::move(options)),
+      client_(source_.databases.front(), options_.request_timeout),
+      receiver_(client_, writer) {
+  start_task("read the log", kFullBufferDelay, [this] { return receiver_.receive_page(); });
+  start_task("confirm the cluster's version", kPollInterval, [this]() -> Result<bool> {
+    RETURN_IF_ERROR(receiver_.sample_version());
+    return false;
+  });
+  start_task("write the log", kFlushInterval, [this] { return flush_log(); });
+  start_task("copy missing rows", kPollInterval, [this] { return copy_gap_rows(); });
+  start_task("copy stale rows", choose_planning_interval(policy), [this] { return copy_stale_rows(); });
+  start_task("merge or remove files", kFlushInterval,
+             [this, expiry_time = Instant(), may_have_orphans = true]() mutable -> Result<bool> {
+               if (may_have_orphans) RETURN_IF_ERROR(writer_.remove_orphaned_files());
+               may_have_orphans = false;
+               if (const Instant now = std::chrono::steady_clock::now(); now >= expiry_time) {
+                 expiry_time = now + choose_planning_interval(policy_);
+                 RETURN_IF_ERROR(writer_.expire_files(get_unix_time_ms()));
+               }
+               return writer_.merge_log();
+             });
+}
+
+ContinuousBackup::~ContinuousBackup() {
+  stop_tasks({.code = ErrorCode::closed});
+  for (const Database& database : source_.databases) database.close();
+}
+
+Result<void> ContinuousBackup::get_result() const {
+  const std::lock_guard lock(mutex_);
+  return result_;
+}
+
+void ContinuousBackup::stop_tasks(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  if (result_) result_ = std::unexpected(error);
+  stop_condition_.notify_all();
+}
+
+void ContinuousBackup::start_task(std::string_view action, Duration interval, std::function<Result<bool>()> run_step) {
+  threads_.emplace_back([this, action, interval, run_step = std::move(run_step)] {
+    while (get_result()) {
+      Instant next_time = std::chrono::steady_clock::now() + interval;
+      const Result<bool> has_more_work = run_step();
+      if (has_more_work && *has_more_work) continue;
+      if (!has_more_work) {
+        if (has_more_work.error().code == ErrorCode::wrong_cluster) stop_tasks(has_more_work.error());
+        if (get_result())
+          options_.report_progress(fmt::format("cannot {}: {}; retrying", action, has_more_work.error().message));
+        next_time = std::chrono::steady_clock::now() + std::max(interval, kRetryDelay);
+      }
+      std::unique_lock lock(mutex_);
+      stop_condition_.wait_until(lock, next_time, [&] { return !result_; });
+    }
+  });
+}
+
+Result<bool> ContinuousBackup::flush_log() {
+  Result<std::optional<LogInterval>> skipped = receiver_.flush_buffer();
+  if (!skipped) stop_tasks(skipped.error());
+  RETURN_IF_ERROR(skipped);
+  if (const std::optional<LogInterval>& versions = *skipped) {
+    options_.report_progress(fmt::format(
+        "the archive has a gap: the cluster's log no longer holds versions {} to {}; copying all rows again",
+        versions->after_version + 1, versions->last_version));
+  }
+  pin_imports();
+  return receiver_.needs_flush();
+}
+
+// A pin also keeps all later versions.
+void ContinuousBackup::pin_imports() {
+  const std::vector<proto::ArchiveGap> gaps = writer_.inspect_manifest(list_open_gaps);
+  const auto oldest = std::ranges::find_if(gaps, &proto::ArchiveGap::is_import);
+  import_pin_ = oldest == gaps.end() ? nullptr : std::make_unique<VersionPin>(client_, oldest->copy_version());
+}
+
+Result<bool> ContinuousBackup::copy_gap_rows() {
+  const std::vector<proto::ArchiveGap> gaps = writer_.inspect_manifest(list_open_gaps);
+  if (gaps.empty()) return false;
+  const proto::ArchiveGap& gap = gaps.front();
+  const auto copy_missing_rows = [&](std::optional<Version> version) {
+    const std::vector<KeyRange> ranges = writer_.inspect_manifest([&](const ArchiveManifest& manifest) {
+      return list_missing_ranges(manifest, gap, version.value_or(UINT64_MAX));
+    });
+    return copy_rows(source_, ranges, version, options_, std::bind_front(&ArchiveWriter::add_row_file, &writer_));
+  };
+  Result<void> result = copy_missing_rows(gap.is_import() ? std::optional(gap.copy_version()) : std::nullopt);
+  const bool is_unreadable = !result && gap.is_import() && is_version_unreadable(result.error());
+  if (is_unreadable) {
+    options_.report_progress(fmt::format("cannot read the rows that version {} imported: {}; a later copy leaves a gap",
+                                         gap.copy_version(), result.error().message));
+    result = copy_missing_rows(std::nullopt);
+  }
+  RETURN_IF_ERROR(result);
+  RETURN_IF_ERROR(writer_.publish_row_files(is_unreadable ? gap.copy_version() : 0));
+  return true;
+}
+
+Result<bool> ContinuousBackup::copy_stale_rows() {
+  const std::vector<KeyRange> ranges = writer_.inspect_manifest([&](const ArchiveManifest& manifest) {
+    return list_open_gaps(manifest).empty() ? list_stale_ranges(manifest, policy_) : std::vector<KeyRange>();
+  });
+  if (ranges.empty()) return false;
+  // Nothing waits for this copy, so one thread spares the cluster.
+  const TransferOptions options{1, options_.max_bytes_per_second, options_.request_timeout};
+  RETURN_IF_ERROR(copy_rows(source_, ranges, std::nullopt, options, [&](proto::BackupFile file, std::string_view rows) {
+    // The older files of a lost shard are its only copy.
+    return file.is_lost() ? Result<void>() : writer_.add_row_file(std::move(file), rows);
+  }));
+  RETURN_IF_ERROR(writer_.publish_row_files());
+  return false;
+}
+
+}  // namespace tillerkv

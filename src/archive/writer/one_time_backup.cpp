@@ -1,0 +1,47 @@
+#include "archive/writer/one_time_backup.h"
+
+#include <random>
+
+#include "archive/format/row_file.h"
+#include "archive/manifest_store.h"
+#include "archive/writer/version_pin.h"
+
+namespace tillerkv {
+
+Result<void> write_one_time_backup(const BackupSource& source, Target& target, const TransferOptions& options) {
+  auto names = target.list_objects("", "");
+  RETURN_IF_ERROR(names);
+  if (!names->empty()) {
+    return make_error(ErrorCode::invalid_argument, "{} is not empty: a backup needs a directory of its own",
+                      target.get_location());
+  }
+  const client::RawClient client(source.databases.front(), options.request_timeout);
+  Result<Version> version = client.confirm_version().wait();
+  RETURN_IF_ERROR(version);
+  const VersionPin pin(client, *version);
+  // Without this check, a missing role would be reported only after many user rows have been copied.
+  RETURN_IF_ERROR(check_backup_role(client, *version));
+
+  proto::BackupManifest manifest;
+  std::random_device random;
+  manifest.set_backup_id(std::uniform_int_distribution<std::uint64_t>(1)(random));
+  manifest.set_version(*version);
+  manifest.set_start_time_seconds(std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
+  ClusterDescription cluster = source.describe_cluster();
+  manifest.set_cluster_id(cluster.cluster_id);
+  manifest.set_instance_id(cluster.topology.instance_id());
+  std::mutex mutex;
+  const auto write_file = [&](proto::BackupFile file, std::string_view rows) {
+    const std::string content = encode_row_file(rows, file);
+    std::unique_lock lock(mutex);
+    file.set_number(manifest.files_size() + 1);
+    *manifest.add_files() = file;
+    lock.unlock();
+    return target.write_object(get_file_name(file), content);
+  };
+  RETURN_IF_ERROR(
+      copy_rows({source.databases, [&] { return cluster; }}, {{get_whole_key_space()}}, *version, options, write_file));
+  return write_backup_manifest(target, manifest);
+}
+
+}  // namespace tillerkv
