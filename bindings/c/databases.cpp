@@ -38,6 +38,13 @@ tillerkv_future* tillerkv_acknowledge_outcomes(tillerkv_handle database, tillerk
   });
 }
 
+tillerkv_future* tillerkv_delete_client(tillerkv_handle database, tillerkv_bytes client_id, tillerkv_timeout timeout) {
+  return start_operation<Database>(database, [&](const Database& object) {
+    // A deletion that continued unobserved could fence a session that its cancelled caller opens next.
+    return set_cancellation(wrap_future(object.delete_client(parse_bytes(client_id), parse_timeout(timeout))), [] {});
+  });
+}
+
 tillerkv_future* tillerkv_get_statistics(tillerkv_handle database) {
   const auto convert = [](ResultBuilder& builder, const ClientStatistics& totals) {
     builder.set_element(tillerkv_statistics{totals.commit_attempt_count, totals.commit_count, totals.abort_count,

@@ -109,7 +109,7 @@ struct tillerkv_future {  // NOLINT(readability-identifier-naming)
 namespace tillerkv::c_api {
 
 template <typename T, typename Convert>
-Completion::BuildResult defer_conversion(Result<T> result, Convert convert) {
+Completion::BuildResult defer_conversion(Result<T> result, const Convert& convert) {
   return [result = std::move(result), convert](ResultBuilder& builder) mutable {
     if (!result) return builder.set_error(std::move(result.error()));
     if constexpr (std::is_void_v<T>) {
@@ -122,7 +122,7 @@ Completion::BuildResult defer_conversion(Result<T> result, Convert convert) {
 
 // In these functions, `convert(ResultBuilder&, T&)` may create views of its second argument.
 template <typename T, typename Convert = DefaultConversion>
-tillerkv_future* wrap_result(Result<T> result, Convert convert = {}) {
+tillerkv_future* wrap_result(Result<T> result, const Convert& convert = {}) {
   auto* future = new tillerkv_future;
   future->completion->complete_future(defer_conversion(std::move(result), convert));
   return future;
@@ -134,7 +134,7 @@ inline tillerkv_future* wrap_object(HandleEntry::Object object) {
 }
 
 template <typename T, typename Convert = DefaultConversion>
-tillerkv_future* wrap_future(Future<T> operation, Convert convert = {}, bool logs_unseen_error = false) {
+tillerkv_future* wrap_future(Future<T> operation, const Convert& convert = {}, bool logs_unseen_error = false) {
   auto* future = new tillerkv_future;
   operation.then([completion = future->completion, convert, logs_unseen_error](Result<T> result) {
     if (logs_unseen_error && !result) completion->set_unseen_error(result.error());
@@ -150,7 +150,7 @@ inline tillerkv_future* set_cancellation(tillerkv_future* future, std::function<
 
 // Wraps `start(WatchOptions)`, an operation that ends at a stop request.
 template <typename Start, typename Convert = DefaultConversion>
-tillerkv_future* wrap_wait(tillerkv_timeout timeout, Start start, Convert convert = {},
+tillerkv_future* wrap_wait(tillerkv_timeout timeout, Start start, const Convert& convert = {},
                            const std::stop_source& stop_source = {}) {
   tillerkv_future* future =
       wrap_future(start(WatchOptions{parse_timeout(timeout, Timeout::max()), stop_source.get_token()}), convert);
@@ -183,7 +183,7 @@ inline tillerkv_future* track_read(tillerkv_future* future, std::optional<Tracke
 }
 
 template <typename T, typename Convert = DefaultConversion>
-tillerkv_future* wrap_stream(Stream<T> stream, Convert convert = {}) {
+tillerkv_future* wrap_stream(Stream<T> stream, const Convert& convert = {}) {
   return wrap_object(BatchReader([stream = std::move(stream), convert](tillerkv_timeout timeout) {
     return wrap_wait(timeout, [&](const WatchOptions& options) { return stream.read_batch(options); }, convert);
   }));

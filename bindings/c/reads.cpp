@@ -86,7 +86,7 @@ tillerkv_future* tillerkv_get_range(tillerkv_handle reader, tillerkv_range range
 
 tillerkv_future* tillerkv_read(tillerkv_handle reader, const tillerkv_bytes* keys, size_t key_count,
                                const tillerkv_range* ranges, size_t range_count, bool is_snapshot) {
-  return start_read(reader, is_snapshot, CombinedRead{{keys, key_count}, {ranges, range_count}}, convert_read_result);
+  return start_read(reader, is_snapshot, CombinedRead{{keys, key_count}, {ranges, range_count}}, &convert_read_result);
 }
 
 tillerkv_future* tillerkv_iterate_range(tillerkv_handle reader, tillerkv_bytes begin, tillerkv_bytes end,

@@ -71,13 +71,13 @@ tillerkv_future* tillerkv_open_sessions(tillerkv_handle database, const tillerkv
   return start_opening(database, options, [&](const Database& object, const SessionOptions& parsed) {
     std::vector<SessionRequest> parsed_requests(request_count);
     std::transform(requests, requests + request_count, parsed_requests.begin(), parse_request);
-    return wrap_stream(object.open_sessions(std::move(parsed_requests), parsed), convert_results);
+    return wrap_stream(object.open_sessions(std::move(parsed_requests), parsed), &convert_results);
   });
 }
 
 tillerkv_future* tillerkv_read_session_events(tillerkv_handle database) {
   return start_operation<Database>(
-      database, [](const Database& object) { return wrap_stream(object.read_session_events(), convert_events); });
+      database, [](const Database& object) { return wrap_stream(object.read_session_events(), &convert_events); });
 }
 
 uint64_t tillerkv_get_last_committed_sequence(tillerkv_handle session) {

@@ -2,7 +2,9 @@ using System.Threading.Tasks.Sources;
 
 namespace TillerKv;
 
-/// <summary>The source of the ValueTask of a run or a commit. Unlike a Task, it can tell whether anyone has seen its failure.</summary>
+/// <summary>
+/// The source of the ValueTask of a run or a commit. Unlike a Task, it can tell whether anyone has seen its failure.
+/// </summary>
 /// <remarks>It is never reused, so its ValueTask may be awaited repeatedly, or waited for.</remarks>
 internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
 {
@@ -18,7 +20,8 @@ internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
         : call.IsCanceled ? ValueTaskSourceStatus.Canceled
         : ValueTaskSourceStatus.Faulted;
 
-    public void OnCompleted(Action<object?> continuation, object? state, short token, ValueTaskSourceOnCompletedFlags flags)
+    public void OnCompleted(
+        Action<object?> continuation, object? state, short token, ValueTaskSourceOnCompletedFlags flags)
     {
         var usesContext = flags.HasFlag(ValueTaskSourceOnCompletedFlags.UseSchedulingContext);
         completion.ConfigureAwait(usesContext).GetAwaiter().OnCompleted(() => continuation(state));

@@ -10,7 +10,8 @@ namespace TillerKv;
 [NativeMarshalling(typeof(Marshaller))]
 public readonly struct Bytes : IEquatable<Bytes>
 {
-    internal static readonly UTF8Encoding StrictUtf8 = new(encoderShouldEmitUTF8Identifier: false, throwOnInvalidBytes: true);
+    internal static readonly UTF8Encoding StrictUtf8 = new(
+        encoderShouldEmitUTF8Identifier: false, throwOnInvalidBytes: true);
 
     private readonly ReadOnlyMemory<byte> memory;
 
@@ -59,7 +60,8 @@ public readonly struct Bytes : IEquatable<Bytes>
 
         public void FromManaged(Bytes bytes) => span = bytes.Span;
         public readonly ref byte GetPinnableReference() => ref MemoryMarshal.GetReference(span);
-        public readonly NativeBytes ToUnmanaged() => new((nint)Unsafe.AsPointer(ref GetPinnableReference()), span.Length);
+        public readonly NativeBytes ToUnmanaged() =>
+            new((nint)Unsafe.AsPointer(ref GetPinnableReference()), span.Length);
         public void Free() => span = default;
     }
 }

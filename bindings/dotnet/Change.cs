@@ -8,7 +8,9 @@ public enum MutationType
     Add,
     SetMax,
     SetMin,
-    /// <summary>Replaced the rows in [Key, End). The feed lacks them: read that range at the change's version.</summary>
+    /// <summary>
+    /// Replaced the rows in [Key, End). The feed lacks them: read that range at the change's version.
+    /// </summary>
     Import,
 }
 

@@ -13,7 +13,9 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
 
     internal override Database Owner => this;
 
-    /// <summary>Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough.</summary>
+    /// <summary>
+    /// Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough.
+    /// </summary>
     public static Database Connect(string addresses, ConnectOptions? options = null)
     {
         Notifier.StartThread();
@@ -21,7 +23,8 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
         Bytes clusterId = options?.ClusterId ?? "", tlsDirectory = options?.TlsDirectory ?? "";
         // In the C API, 0 selects the default.
         var cacheMemoryBytes = options?.CacheMemoryBytes is { } limit ? Math.Max(limit, 1) : 0;
-        var native = new NativeConnectOptions(arena.CopyBytes(clusterId.Span), arena.CopyBytes(tlsDirectory.Span), cacheMemoryBytes);
+        var native = new NativeConnectOptions(
+            arena.CopyBytes(clusterId.Span), arena.CopyBytes(tlsDirectory.Span), cacheMemoryBytes);
         return new(tillerkv_connect(addresses, native).TakeHandle());
     }
 
@@ -31,7 +34,8 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
     /// <param name="timeout">Bounds the call, and each read of the snapshot.</param>
     /// <param name="cancellationToken">Ends only this call.</param>
     public unsafe Task<Snapshot> SnapshotAsync(
-        ulong? version = null, bool allowStale = false, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
+        ulong? version = null, bool allowStale = false, TimeSpan? timeout = null,
+        CancellationToken cancellationToken = default)
     {
         var givenVersion = version ?? 0;
         return tillerkv_open_snapshot(Handle, version is null ? null : &givenVersion, allowStale, timeout)
@@ -40,12 +44,16 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
 
     /// <summary>Yields each commit after a version that wrote in the range, once and in version order.</summary>
     /// <remarks>A read fails with TransactionTooOld if the log no longer holds the commits after the cursor.</remarks>
-    public ElementReader<ChangeBatch> ReadChanges(KeyRange range, ulong afterVersion, ulong? untilVersion = null) => new(
-        tillerkv_read_changes(Handle, range.Begin, range.End, afterVersion, untilVersion ?? ulong.MaxValue).TakeHandle(),
-        result => result.Elements.ConvertAll((NativeChangeBatch batch) => batch.CopyBatch()), []);
+    public ElementReader<ChangeBatch> ReadChanges(KeyRange range, ulong afterVersion, ulong? untilVersion = null)
+    {
+        var feed = tillerkv_read_changes(Handle, range.Begin, range.End, afterVersion, untilVersion ?? ulong.MaxValue);
+        return new(
+            feed.TakeHandle(), result => result.Elements.ConvertAll((NativeChangeBatch next) => next.CopyBatch()), []);
+    }
 
     /// <summary>The outcome is final: an undecided sequence is aborted.</summary>
-    public async Task<Outcome> GetOutcomeAsync(CommitId commitId, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
+    public async Task<Outcome> GetOutcomeAsync(
+        CommitId commitId, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
     {
         cancellationToken.ThrowIfCancellationRequested();
         using var arena = new Arena();
@@ -55,27 +63,45 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
     }
 
     /// <summary>Discards the outcomes of the client ID through the sequence.</summary>
-    public Task AcknowledgeOutcomesAsync(CommitId commitId, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
+    public Task AcknowledgeOutcomesAsync(
+        CommitId commitId, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
     {
         if (cancellationToken.IsCancellationRequested) return Task.FromCanceled(cancellationToken);
         using var arena = new Arena();
-        return tillerkv_acknowledge_outcomes(Handle, arena.CopyId(commitId), timeout).TakeNumberAsync(cancellationToken);
+        return tillerkv_acknowledge_outcomes(Handle, arena.CopyId(commitId), timeout)
+            .TakeNumberAsync(cancellationToken);
     }
 
-    /// <summary>Fences the older sessions of the ID. After an unknown outcome or a cancellation, it may have done so.</summary>
-    public Task<Session> OpenSessionAsync(Bytes clientId, SessionOptions? options = null, CancellationToken cancellationToken = default)
+    /// <summary>Fences the session of the ID, discards its outcomes, and removes it from the system rows.</summary>
+    /// <remarks>A cancellation has no effect once the call has started.</remarks>
+    public Task DeleteClientAsync(
+        Bytes clientId, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+        cancellationToken.IsCancellationRequested
+            ? Task.FromCanceled(cancellationToken)
+            : tillerkv_delete_client(Handle, clientId, timeout).TakeNumberAsync(cancellationToken);
+
+    /// <summary>
+    /// Fences the older sessions of the ID. After an unknown outcome or a cancellation, it may have done so.
+    /// </summary>
+    public Task<Session> OpenSessionAsync(
+        Bytes clientId, SessionOptions? options = null, CancellationToken cancellationToken = default)
     {
         if (cancellationToken.IsCancellationRequested) return Task.FromCanceled<Session>(cancellationToken);
         options ??= new();
         using var arena = new Arena();
-        var future = tillerkv_open_session(Handle, options.ExportRequest(arena, new(clientId)), options.ExportOptions());
+        var future = tillerkv_open_session(
+            Handle, options.ExportRequest(arena, new(clientId)), options.ExportOptions());
         GC.KeepAlive(options);
-        return future.TakeResultAsync(result => new Session(result.GetElement<NativeSession>(), this), cancellationToken);
+        return future.TakeResultAsync(
+            result => new Session(result.GetElement<NativeSession>(), this), cancellationToken);
     }
 
-    /// <summary>Opens many sessions with the capacity that commits leave, and yields a result for each, as they finish.</summary>
+    /// <summary>
+    /// Opens many sessions with the capacity that commits leave, and yields a result for each, as they finish.
+    /// </summary>
     /// <remarks>Disposing the result stops the opening, and closes the sessions that it has not yielded.</remarks>
-    public unsafe ElementReader<SessionResult> OpenSessions(IEnumerable<SessionRequest> requests, SessionOptions? options = null)
+    public unsafe ElementReader<SessionResult> OpenSessions(
+        IEnumerable<SessionRequest> requests, SessionOptions? options = null)
     {
         SessionResult ConvertResult(NativeSession native) => native.Error == 0
             ? new(native.ClientId.CopyBytes(), new(native, this), null)
@@ -84,7 +110,8 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
         using var arena = new Arena();
         var requestArray = requests.ToArray();
         var nativeRequests = arena.CopyArray(requestArray, request => options.ExportRequest(arena, request));
-        var stream = tillerkv_open_sessions(Handle, nativeRequests, requestArray.Length, options.ExportOptions()).TakeHandle();
+        var stream = tillerkv_open_sessions(Handle, nativeRequests, requestArray.Length, options.ExportOptions())
+            .TakeHandle();
         GC.KeepAlive(options);
         return new(
             stream, result => result.Elements.ConvertAll<NativeSession, SessionResult>(ConvertResult), [],
@@ -94,48 +121,63 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
     /// <summary>Yields the events of all open sessions. Unread events of one kind and session coalesce.</summary>
     public ElementReader<SessionEvent> ReadSessionEvents() => new(
         tillerkv_read_session_events(Handle).TakeHandle(),
-        result => result.Elements.ConvertAll((NativeSession native) => new SessionEvent(new(native, this), native.EventKind)),
+        result =>
+            result.Elements.ConvertAll((NativeSession native) => new SessionEvent(new(native, this), native.EventKind)),
         unreadEvents);
 
     /// <summary>Ends an older lease of that name. A cancellation has no effect once the call has started.</summary>
-    public Task<OwnerLease> OpenLeaseAsync(Bytes name, LeaseOptions? options = null, CancellationToken cancellationToken = default)
+    public Task<OwnerLease> OpenLeaseAsync(
+        Bytes name, LeaseOptions? options = null, CancellationToken cancellationToken = default)
     {
         if (cancellationToken.IsCancellationRequested) return Task.FromCanceled<OwnerLease>(cancellationToken);
         options ??= new();
         using var arena = new Arena();
-        var native = new NativeLeaseOptions(options.Ttl, arena.CopyBytes(options.Value.Span), options.ManualRenewal, options.Timeout);
+        var native = new NativeLeaseOptions(
+            options.Ttl, arena.CopyBytes(options.Value.Span), options.ManualRenewal, options.Timeout);
         return tillerkv_open_lease(Handle, name, native).TakeResultAsync(
             result => new OwnerLease(new(result.Number), result.Elements.CopyLeases()[0], this), cancellationToken);
     }
 
     /// <summary>Ends the lease, if it is live.</summary>
-    public Task RevokeLeaseAsync(ulong leaseId, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+    public Task RevokeLeaseAsync(
+        ulong leaseId, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
         cancellationToken.IsCancellationRequested
             ? Task.FromCanceled(cancellationToken)
             : tillerkv_revoke_lease(Handle, leaseId, timeout).TakeNumberAsync(cancellationToken);
 
     /// <summary>Yields the live leases, and the ended ones that still own sessions, by ascending ID.</summary>
-    public Task<LeaseRecord[]> ListLeasesAsync(TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
-        tillerkv_list_leases(Handle, timeout).TakeResultAsync(result => result.Elements.CopyLeases(), cancellationToken);
+    public Task<LeaseRecord[]> ListLeasesAsync(
+        TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+        tillerkv_list_leases(Handle, timeout)
+            .TakeResultAsync(result => result.Elements.CopyLeases(), cancellationToken);
 
-    /// <summary>Yields the records of <see cref="ListLeasesAsync"/>, and then one for each later opening and end of a lease.</summary>
+    /// <summary>
+    /// Yields the records of <see cref="ListLeasesAsync"/>, and then one for each later opening and end of a lease.
+    /// </summary>
     public ElementReader<LeaseRecord> WatchLeases() =>
         new(tillerkv_watch_leases(Handle).TakeHandle(), result => result.Elements.CopyLeases(), []);
 
     /// <summary>Yields null unless a live lease owns the client ID.</summary>
-    public Task<LeaseRecord?> GetOwnerAsync(Bytes clientId, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+    public Task<LeaseRecord?> GetOwnerAsync(
+        Bytes clientId, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
         tillerkv_get_owner(Handle, clientId, timeout)
             .TakeResultAsync(result => result.Elements.CopyLeases().FirstOrDefault(), cancellationToken);
 
-    /// <summary>Yields the client IDs that the live or ended lease owns, or one of several disjoint parts of them.</summary>
+    /// <summary>
+    /// Yields the client IDs that the live or ended lease owns, or one of several disjoint parts of them.
+    /// </summary>
     public Task<byte[][]> ListSessionsAsync(
-        ulong leaseId, int partIndex = 0, int partCount = 1, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+        ulong leaseId, int partIndex = 0, int partCount = 1, TimeSpan? timeout = null,
+        CancellationToken cancellationToken = default) =>
         tillerkv_list_sessions(Handle, leaseId, checked((uint)partIndex), checked((uint)partCount), timeout)
             .TakeResultAsync(result => result.Elements.CopyByteStrings(), cancellationToken);
 
-    public Statistics GetStatistics() => tillerkv_get_statistics(Handle).TakeResult(result => result.GetElement<Statistics>());
+    public Statistics GetStatistics() =>
+        tillerkv_get_statistics(Handle).TakeResult(result => result.GetElement<Statistics>());
 
-    /// <summary>Refuses further runs and commits, waits for the earlier ones, and then closes the sessions and owner leases.</summary>
+    /// <summary>
+    /// Refuses further runs and commits, waits for the earlier ones, and then closes the sessions and owner leases.
+    /// </summary>
     /// <param name="timeout">Limits the wait. By default, only the timeouts of the earlier calls do.</param>
     public async Task CloseAsync(TimeSpan? timeout = null)
     {

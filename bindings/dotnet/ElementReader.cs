@@ -12,8 +12,10 @@ public sealed class ElementReader<T> : IAsyncEnumerable<T>, IDisposable where T 
     private volatile bool isDisposed;
 
     internal ElementReader(
-        NativeHandle stream, Func<NativeResult, T[]> convertBatch, ConcurrentQueue<T> unreadElements, Action<T>? discardElement = null) =>
-        (this.stream, this.convertBatch, this.unreadElements, this.discardElement) = (stream, convertBatch, unreadElements, discardElement);
+        NativeHandle stream, Func<NativeResult, T[]> convertBatch, ConcurrentQueue<T> unreadElements,
+        Action<T>? discardElement = null) =>
+        (this.stream, this.convertBatch, this.unreadElements, this.discardElement) =
+            (stream, convertBatch, unreadElements, discardElement);
 
     /// <summary>Yields the next element, or null at the end. A timeout or a cancellation loses no element.</summary>
     public async Task<T?> ReadAsync(TimeSpan? timeout = null, CancellationToken cancellationToken = default)

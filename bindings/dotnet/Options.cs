@@ -4,9 +4,13 @@ public sealed record ConnectOptions
 {
     /// <summary>Default: the cluster of the first node that answers.</summary>
     public string? ClusterId { get; init; }
-    /// <summary>Holds ca.crt, tls.crt and tls.key. Default: the directory that TILLERKV_TLS_DIR names, or else plaintext.</summary>
+    /// <summary>
+    /// Holds ca.crt, tls.crt and tls.key. Default: the directory that TILLERKV_TLS_DIR names, or else plaintext.
+    /// </summary>
     public string? TlsDirectory { get; init; }
-    /// <summary>The limit for the cached rows of all sessions. Default: 1 GiB, or a quarter of the memory if that is less.</summary>
+    /// <summary>
+    /// The limit for the cached rows of all sessions. Default: 1 GiB, or a quarter of the memory if that is less.
+    /// </summary>
     public ulong? CacheMemoryBytes { get; init; }
 }
 
@@ -50,7 +54,9 @@ public sealed record LeaseOptions
 
 public sealed record ConsumeOptions
 {
-    /// <summary>After this many failed or expired attempts, a message moves to the queue with the suffix "/dead".</summary>
+    /// <summary>
+    /// After this many failed or expired attempts, a message moves to the queue with the suffix "/dead".
+    /// </summary>
     public int MaxAttempts { get; init; } = 5;
     /// <summary>The number of messages that are claimed together and handled concurrently.</summary>
     public int Concurrency { get; init; } = 1;

@@ -15,7 +15,9 @@ public sealed class OwnerLease : IAsyncDisposable
     // The exit ends the leases of the databases that are reachable.
     private Database Owner { get; }
 
-    /// <summary>For manual renewal: call it several times in each TTL. Throws once this client knows of the lease's end.</summary>
+    /// <summary>
+    /// For manual renewal: call it several times in each TTL. Throws once this client knows of the lease's end.
+    /// </summary>
     public void Renew() => tillerkv_renew_lease(Handle).ThrowIfFailed();
 
     /// <summary>A timeout does not prove that the lease is live.</summary>

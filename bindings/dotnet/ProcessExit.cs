@@ -54,7 +54,8 @@ internal static class ProcessExit
         foreach (var (database, _) in Databases) database.Dispose();
         if (!SpinWait.SpinUntil(() => Volatile.Read(ref pendingCallCount) == 0, DeliveryTimeout))
         {
-            ReportFailure("the exit left calls unfinished", new TimeoutException($"{pendingCallCount} calls have not ended"));
+            ReportFailure(
+                "the exit left calls unfinished", new TimeoutException($"{pendingCallCount} calls have not ended"));
         }
         foreach (var key in UnseenErrors.Keys) ReportIfUnseen(key);
         if (Volatile.Read(ref reportCount) > 0 && Environment.ExitCode == 0) Environment.ExitCode = 1;

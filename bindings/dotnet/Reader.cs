@@ -2,7 +2,9 @@ using System.Runtime.CompilerServices;
 
 namespace TillerKv;
 
-/// <summary>The reads that transactions and snapshots share. They may be concurrent, and all use one snapshot.</summary>
+/// <summary>
+/// The reads that transactions and snapshots share. They may be concurrent, and all use one snapshot.
+/// </summary>
 /// <remarks>A read that is cancelled, or not awaited before the commit, makes its transaction fail.</remarks>
 public class Reader
 {
@@ -37,7 +39,9 @@ public class Reader
         return Core.AwaitRead(future, convert, cancellationToken);
     }
 
-    /// <summary>Yields rows in bounded memory. They may lack the writes that follow the start of the enumeration.</summary>
+    /// <summary>
+    /// Yields rows in bounded memory. They may lack the writes that follow the start of the enumeration.
+    /// </summary>
     public async IAsyncEnumerable<Row> IterateRangeAsync(
         KeyRange range, bool reverse = false, [EnumeratorCancellation] CancellationToken cancellationToken = default)
     {
@@ -45,7 +49,8 @@ public class Reader
         using var pages = tillerkv_iterate_range(reader, range.Begin, range.End, reverse, IsSnapshot).TakeHandle();
         while (true)
         {
-            var page = Core.AwaitRead(tillerkv_read_page(pages), result => result.Elements.CopyRows(), cancellationToken);
+            var page = Core.AwaitRead(
+                tillerkv_read_page(pages), result => result.Elements.CopyRows(), cancellationToken);
             var rows = await page.ConfigureAwait(false);
             if (rows.Length == 0) yield break;
             foreach (var row in rows) yield return row;
@@ -75,14 +80,16 @@ public sealed class CachedSnapshot : IDisposable
 {
     private readonly ReaderCore core;
 
-    internal CachedSnapshot(NativeHandle handle) => (core, Version) = (new(handle, default), tillerkv_get_read_version(handle));
+    internal CachedSnapshot(NativeHandle handle) =>
+        (core, Version) = (new(handle, default), tillerkv_get_read_version(handle));
 
     /// <summary>The rows include every commit through this version, and beyond it only those of the session.</summary>
     public ulong Version { get; }
 
     public byte[]? Get(Bytes key) => core.StartGet(key, isSnapshot: false).TakeResult(ReaderCore.CopyValue);
     public byte[]?[] GetMany(IEnumerable<Bytes> keys) => ReadRows(keys, []).Values;
-    public Row[] GetRange(KeyRange range, int limit = 0, bool reverse = false) => ReadRows([], [new(range, limit, reverse)]).Ranges[0];
+    public Row[] GetRange(KeyRange range, int limit = 0, bool reverse = false) =>
+        ReadRows([], [new(range, limit, reverse)]).Ranges[0];
     public void Dispose() => core.Handle.Dispose();
 
     private ReadResult ReadRows(IEnumerable<Bytes> keys, IEnumerable<RangeRead> ranges)

@@ -16,13 +16,16 @@ internal sealed class ReaderCore(NativeHandle handle, CancellationToken runToken
     public NativeHandle BeginCall(Bytes argument) => BeginCall(argument.IsValid);
     public NativeHandle BeginCall(Bytes first, Bytes second) => BeginCall(first.IsValid && second.IsValid);
 
-    /// <summary>Makes the commit fail if the call will throw for an argument, because the caller may catch that.</summary>
+    /// <summary>
+    /// Makes the commit fail if the call will throw for an argument, because the caller may catch that.
+    /// </summary>
     public NativeHandle BeginCall(bool hasValidArguments)
     {
         if (hasFunctionSucceeded)
         {
             var error = new TillerKvException(
-                ErrorCode.InvalidArgument, "the transaction was used after the function of RunAsync had ended: await every task");
+                ErrorCode.InvalidArgument,
+                "the transaction was used after the function of RunAsync had ended: await every task");
             // Nobody awaits the task that gets this exception.
             Console.Error.WriteLine($"tillerkv: {error.Message}\n{Environment.StackTrace}");
             throw error;
@@ -54,13 +57,15 @@ internal sealed class ReaderCore(NativeHandle handle, CancellationToken runToken
         }
     }
 
-    public Task<T> AwaitRead<T>(NativeFuture future, Func<NativeResult, T> convert, CancellationToken cancellationToken) =>
+    public Task<T> AwaitRead<T>(
+        NativeFuture future, Func<NativeResult, T> convert, CancellationToken cancellationToken) =>
         future.TakeResultAsync(convert, cancellationToken.CanBeCanceled ? cancellationToken : runToken);
 
     private static NativeRange CopyRange(Arena arena, RangeRead read)
     {
         ArgumentOutOfRangeException.ThrowIfNegative(read.Limit);
-        return new(arena.CopyBytes(read.Range.Begin.Span), arena.CopyBytes(read.Range.End.Span), (uint)read.Limit, read.Reverse);
+        return new(arena.CopyBytes(read.Range.Begin.Span), arena.CopyBytes(read.Range.End.Span), (uint)read.Limit,
+            read.Reverse);
     }
 
     private static ReadResult CopyResult(NativeReadResult result, int keyCount, int rangeCount) => new(

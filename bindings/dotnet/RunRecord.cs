@@ -1,9 +1,13 @@
 namespace TillerKv;
 
-/// <summary>Receives the outcome of a run, however that ends. Another run may use it only while IsCommitted is false.</summary>
+/// <summary>
+/// Receives the outcome of a run, however that ends. Another run may use it only while IsCommitted is false.
+/// </summary>
 public sealed class RunRecord
 {
-    /// <summary>Null while the run is in progress, or if it ended with its commit pending: then resolve <see cref="CommitId"/>.</summary>
+    /// <summary>
+    /// Null while the run is in progress, or if it ended with its commit pending: then resolve <see cref="CommitId"/>.
+    /// </summary>
     public bool? IsCommitted => ReadOutcome<bool?>(outcome => outcome.IsKnown ? outcome.IsCommitted : null);
 
     /// <summary>Set if the run wrote something, and has committed or ended with its commit pending.</summary>

@@ -33,7 +33,9 @@ public enum ErrorCode
     Cancelled = 51,
 }
 
-/// <summary>An error of the client. Select one with <c>catch (TillerKvException error) when (error.Code == ...)</c>.</summary>
+/// <summary>
+/// An error of the client. Select one with <c>catch (TillerKvException error) when (error.Code == ...)</c>.
+/// </summary>
 public sealed class TillerKvException(ErrorCode code, string message) : Exception($"{code}: {message}")
 {
     public ErrorCode Code { get; } = code;

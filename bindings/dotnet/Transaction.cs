@@ -1,11 +1,14 @@
 namespace TillerKv;
 
-/// <summary>Buffers writes until its commit, and its reads see them. After a call with an invalid argument, the commit fails.</summary>
+/// <summary>
+/// Buffers writes until its commit, and its reads see them. After a call with an invalid argument, the commit fails.
+/// </summary>
 public sealed class Transaction : Reader, IDisposable
 {
     private volatile bool hasStartedCommit;
 
-    internal Transaction(NativeHandle handle, TransactionSource source, CancellationToken runToken) : base(new(handle, runToken)) =>
+    internal Transaction(NativeHandle handle, TransactionSource source, CancellationToken runToken)
+        : base(new(handle, runToken)) =>
         Source = source;
 
     /// <summary>A view whose reads cause no conflict: the transaction commits even if they are outdated.</summary>
@@ -15,7 +18,8 @@ public sealed class Transaction : Reader, IDisposable
     public ulong? SnapshotVersion => tillerkv_get_read_version(Core.Handle) is > 0 and var version ? version : null;
 
     /// <summary>Null before the commit, and for a read-only transaction.</summary>
-    public CommitId? CommitId => tillerkv_get_commit_id(Core.Handle).TakeResult(result => result.GetElement<NativeCommitId>().CopyId());
+    public CommitId? CommitId =>
+        tillerkv_get_commit_id(Core.Handle).TakeResult(result => result.GetElement<NativeCommitId>().CopyId());
 
     private TransactionSource Source { get; }
 
@@ -35,20 +39,26 @@ public sealed class Transaction : Reader, IDisposable
     /// <summary>Lowers the integer of <see cref="Add"/> without reading it. An absent key takes the value.</summary>
     public void SetMin(Bytes key, long value) => tillerkv_set_min(Core.BeginCall(key), key, value).ThrowIfFailed();
 
-    /// <summary>Sets the key with its 8 bytes at <paramref name="offset"/> replaced by the big-endian commit version.</summary>
+    /// <summary>
+    /// Sets the key with its 8 bytes at <paramref name="offset"/> replaced by the big-endian commit version.
+    /// </summary>
     public void SetVersionstampedKey(Bytes key, int offset, Bytes value) =>
         tillerkv_set_versionstamped_key(Core.BeginCall(key, value), key, (uint)offset, value).ThrowIfFailed();
 
-    /// <summary>Sets a key under <paramref name="prefix"/> that sorts in commit order. Appends never conflict.</summary>
+    /// <summary>
+    /// Sets a key under <paramref name="prefix"/> that sorts in commit order. Appends never conflict.
+    /// </summary>
     public void AppendRow(Bytes prefix, Bytes value) =>
         tillerkv_append_row(Core.BeginCall(prefix, value), prefix, value).ThrowIfFailed();
 
     /// <summary>Logs up to 256 bytes with the commit's writes. The last call counts.</summary>
-    public void SetAnnotation(Bytes annotation) => tillerkv_set_annotation(Core.BeginCall(annotation), annotation).ThrowIfFailed();
+    public void SetAnnotation(Bytes annotation) =>
+        tillerkv_set_annotation(Core.BeginCall(annotation), annotation).ThrowIfFailed();
 
     /// <summary>Makes the transaction conflict as if it had read the range at its snapshot.</summary>
     public void AddReadConflictRange(KeyRange range) =>
-        tillerkv_add_read_conflict_range(Core.BeginCall(range.Begin, range.End), range.Begin, range.End).ThrowIfFailed();
+        tillerkv_add_read_conflict_range(Core.BeginCall(range.Begin, range.End), range.Begin, range.End)
+            .ThrowIfFailed();
 
     /// <summary>Adds a message for ConsumeAsync. No consumer receives it before <paramref name="deliverAt"/>.</summary>
     public void Enqueue(Bytes queue, Bytes value, DateTimeOffset? deliverAt = null) =>
@@ -68,7 +78,9 @@ public sealed class Transaction : Reader, IDisposable
     /// <summary>Yields the commit version. After an unknown outcome, another call resends the same commit.</summary>
     /// <param name="commitId">The caller's own ID, whose outcome is stored until it is acknowledged.</param>
     /// <param name="timeout">Default: that of Begin.</param>
-    /// <param name="cancellationToken">Prevents a first commit without an own ID from starting, and has no other effect.</param>
+    /// <param name="cancellationToken">
+    /// Prevents a first commit without an own ID from starting, and has no other effect.
+    /// </param>
     public ValueTask<ulong> CommitAsync(
         CommitId? commitId = null, TimeSpan? timeout = null, CancellationToken cancellationToken = default)
     {
@@ -78,7 +90,8 @@ public sealed class Transaction : Reader, IDisposable
             return ValueTask.FromCanceled<ulong>(cancellationToken);
         }
         hasStartedCommit = true;
-        var call = new AcceptedCall<ulong>(Source.Owner, () => StartCommit(commitId, timeout).TakeNumberAsync(CancellationToken.None));
+        var call = new AcceptedCall<ulong>(
+            Source.Owner, () => StartCommit(commitId, timeout).TakeNumberAsync(CancellationToken.None));
         return new(call, 0);
     }
 

@@ -20,11 +20,13 @@ public abstract class TransactionSource
     public Transaction Begin(bool allowStale = false, TimeSpan? timeout = null) =>
         new(tillerkv_begin(Handle, allowStale, timeout).TakeHandle(), this, CancellationToken.None);
 
-    /// <summary>Calls the function, commits, and repeats both after a rejection. The writes of at most one call are applied.</summary>
+    /// <summary>
+    /// Calls the function, commits, and repeats both after a rejection. The writes of at most one call are applied.
+    /// </summary>
     /// <remarks>
-    /// If the function throws, nothing is written, and the exception is passed on once its reads are known to be current.
-    /// <see cref="OperationCanceledException"/> means that nothing was written. A cancellation or timeout while the commit is
-    /// pending gives <see cref="ErrorCode.UnknownOutcome"/>: do not run the transaction again then.
+    /// If the function throws, nothing is written, and the exception is passed on once its reads are known to be
+    /// current. <see cref="OperationCanceledException"/> means that nothing was written. A cancellation or timeout
+    /// during the commit gives <see cref="ErrorCode.UnknownOutcome"/>: do not run the transaction again then.
     /// </remarks>
     public ValueTask<T> RunAsync<T>(
         Func<Transaction, Task<T>> function, TimeSpan? timeout = null, RunRecord? record = null,
@@ -50,7 +52,8 @@ public abstract class TransactionSource
     {
         if (function.Method.IsDefined(typeof(AsyncStateMachineAttribute), inherit: false))
         {
-            throw new ArgumentException("an async void function would continue after the commit: return a Task", nameof(function));
+            throw new ArgumentException(
+                "an async void function would continue after the commit: return a Task", nameof(function));
         }
         Task<bool> CallFunction(Transaction tx)
         {
@@ -72,13 +75,15 @@ public abstract class TransactionSource
         ArgumentNullException.ThrowIfNull(handler);
         options ??= new();
         var (maxAttempts, concurrency) = checked(((uint)options.MaxAttempts, (uint)options.Concurrency));
-        using var consumer = tillerkv_create_consumer(Handle, queue, maxAttempts, concurrency, options.Timeout).TakeHandle();
+        using var consumer = tillerkv_create_consumer(Handle, queue, maxAttempts, concurrency, options.Timeout)
+            .TakeHandle();
         while (!cancellationToken.IsCancellationRequested)
         {
             var claims = await tillerkv_claim_messages(consumer)
                 .TakeResultAsync(result => result.Elements.CopyByteStrings(), cancellationToken).ConfigureAwait(false);
             if (claims.Length == 0) break;
-            await Task.WhenAll(claims.Select(claim => HandleClaim(consumer, claim, handler, options.Timeout))).ConfigureAwait(false);
+            await Task.WhenAll(claims.Select(claim => HandleClaim(consumer, claim, handler, options.Timeout)))
+                .ConfigureAwait(false);
         }
         cancellationToken.ThrowIfCancellationRequested();
     }
@@ -90,14 +95,16 @@ public abstract class TransactionSource
     }
 
     private static Message[] CopyMessages(NativeResult result) => result.Elements.ConvertAll(
-        (NativeMessage message) => new Message(message.Value.CopyBytes(), message.MessageId.CopyOptionalBytes(), message.AttemptCount));
+        (NativeMessage message) =>
+            new Message(message.Value.CopyBytes(), message.MessageId.CopyOptionalBytes(), message.AttemptCount));
 
     private AcceptedCall<T> StartRun<T>(
         Func<Transaction, Task<T>> function, TimeSpan? timeout, RunRecord? record, CancellationToken cancellationToken)
     {
         if (ResultType<T>.IsAsynchronous)
         {
-            throw new ArgumentException($"the result, a {typeof(T)}, would continue after the commit: await it", nameof(function));
+            throw new ArgumentException(
+                $"the result, a {typeof(T)}, would continue after the commit: await it", nameof(function));
         }
         return new(Owner, () => RunAttempts(function, timeout, record, cancellationToken));
     }
@@ -124,7 +131,8 @@ public abstract class TransactionSource
                 failure = ExceptionDispatchInfo.Capture(error);
             }
             if (cancellationToken.IsCancellationRequested) tillerkv_abandon_run(attempt);
-            next = await FinishAttempt(attempt, failure is not null).TakeNumberAsync(cancellationToken).ConfigureAwait(false);
+            next = await FinishAttempt(attempt, failure is not null)
+                .TakeNumberAsync(cancellationToken).ConfigureAwait(false);
             if (next != 0) continue;
             failure?.Throw();
             return result;
@@ -153,7 +161,8 @@ public abstract class TransactionSource
         }
     }
 
-    private async Task HandleClaim(NativeHandle consumer, byte[] claim, Func<Transaction, Message, Task> handler, TimeSpan? timeout)
+    private async Task HandleClaim(
+        NativeHandle consumer, byte[] claim, Func<Transaction, Message, Task> handler, TimeSpan? timeout)
     {
         async Task<bool> CallHandler(Transaction tx)
         {
@@ -168,7 +177,10 @@ public abstract class TransactionSource
         }
         catch (Exception error)
         {
-            if (error is not TillerKvException { Code: ErrorCode.Closed }) ProcessExit.LogError("a handler of ConsumeAsync failed", error);
+            if (error is not TillerKvException { Code: ErrorCode.Closed })
+            {
+                ProcessExit.LogError("a handler of ConsumeAsync failed", error);
+            }
             await tillerkv_release_claim(consumer, claim).TakeNumberAsync(CancellationToken.None).ConfigureAwait(false);
         }
     }

@@ -9,8 +9,8 @@ public readonly record struct Versionstamp(Bytes Value);
 
 /// <summary>Keys that sort by their elements, in the encoding of FoundationDB's tuple layer.</summary>
 /// <remarks>
-/// An element is null, a byte[], a string, a nested object[] or tuple, an integer or BigInteger, a float, a double, a bool,
-/// a Guid or a <see cref="Versionstamp"/>. Types sort in that order.
+/// An element is null, a byte[], a string, a nested object[] or tuple, an integer or BigInteger, a float, a double,
+/// a bool, a Guid or a <see cref="Versionstamp"/>. Types sort in that order.
 /// </remarks>
 public static unsafe class TupleKey
 {
@@ -50,7 +50,10 @@ public static unsafe class TupleKey
 
     private static void AppendElement(List<NativeElement> output, Arena arena, object? element, int depth)
     {
-        if (element is ITuple tuple) element = Enumerable.Range(0, tuple.Length).Select(index => tuple[index]).ToArray();
+        if (element is ITuple tuple)
+        {
+            element = Enumerable.Range(0, tuple.Length).Select(index => tuple[index]).ToArray();
+        }
         output.Add(ExportElement(arena, element));
         if (element is not object?[] nested) return;
         if (depth == MaxNestingDepth)
@@ -97,7 +100,8 @@ public static unsafe class TupleKey
         ElementKind.Bytes => element.Bytes.CopyBytes(),
         ElementKind.Text => Bytes.StrictUtf8.GetString(element.Bytes.Span),
         ElementKind.Integer => element.Integer,
-        ElementKind.BigInteger => element.Integer * new BigInteger(element.Bytes.Span, isUnsigned: true, isBigEndian: true),
+        ElementKind.BigInteger =>
+            element.Integer * new BigInteger(element.Bytes.Span, isUnsigned: true, isBigEndian: true),
         ElementKind.Float => element.FloatValue,
         ElementKind.Double => element.DoubleValue,
         ElementKind.Boolean => element.Integer != 0,

@@ -32,7 +32,9 @@ public sealed record LeaseRecord(ulong Id, byte[] Name, byte[] Value, bool IsLiv
 /// <summary>A message of a queue. <paramref name="AttemptCount"/> includes the current attempt.</summary>
 public sealed record Message(byte[] Value, byte[]? MessageId, int AttemptCount);
 
-/// <summary>The session caches <paramref name="CacheRanges"/> in addition to those of the <see cref="SessionOptions"/>.</summary>
+/// <summary>
+/// The session caches <paramref name="CacheRanges"/> in addition to those of the <see cref="SessionOptions"/>.
+/// </summary>
 public sealed record SessionRequest(Bytes ClientId, params KeyRange[] CacheRanges);
 
 /// <summary>Has either <paramref name="Session"/> or <paramref name="Error"/>.</summary>

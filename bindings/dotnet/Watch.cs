@@ -1,8 +1,11 @@
 namespace TillerKv;
 
-/// <summary>Runs until its rows change, or until it is disposed or garbage-collected. By default it has no timeout.</summary>
+/// <summary>
+/// Runs until its rows change, or until it is disposed or garbage-collected. By default it has no timeout.
+/// </summary>
 /// <remarks>RunAsync cancels the watches of the attempts that it discards.</remarks>
-[System.Diagnostics.CodeAnalysis.SuppressMessage("Usage", "CA1816", Justification = "Only the finalizer frees the future.")]
+[System.Diagnostics.CodeAnalysis.SuppressMessage(
+    "Usage", "CA1816", Justification = "Only the finalizer frees the future.")]
 public sealed class Watch : IDisposable
 {
     private readonly NativeFuture future;
@@ -27,7 +30,9 @@ public sealed class Watch : IDisposable
         }
     }
 
-    /// <summary>Makes <see cref="WaitAsync"/> fail with <see cref="ErrorCode.Cancelled"/>, unless the watch has ended.</summary>
+    /// <summary>
+    /// Makes <see cref="WaitAsync"/> fail with <see cref="ErrorCode.Cancelled"/>, unless the watch has ended.
+    /// </summary>
     public void Dispose()
     {
         tillerkv_cancel_future(future);

@@ -103,6 +103,14 @@ func (db *Database) AcknowledgeOutcomes(ctx context.Context, id CommitID) error 
 	})
 }
 
+// DeleteClient fences the session of clientID, discards its outcomes, and removes the ID from the system rows.
+// Once it has started, only the deadline of ctx ends the call.
+func (db *Database) DeleteClient(ctx context.Context, clientID []byte) error {
+	return callWithoutResult(ctx, db.handle, func() future {
+		return C.tillerkv_delete_client(db.id, viewBytes(clientID), getTimeout(ctx))
+	})
+}
+
 // Statistics are totals since Connect.
 type Statistics struct {
 	CommitAttemptCount, CommitCount, AbortCount, UnknownOutcomeCount, ResendCount, ConnectionCount uint64

@@ -38,7 +38,7 @@ func (h *handle) checkError(nativeError *C.tillerkv_error) error {
 // The address of every empty byte string that is present.
 var emptyData C.char
 
-// viewBytes returns a view that is valid only as a direct argument of a C call. A nil slice is absent.
+// viewBytes returns a view that a C call can take by value, and not through a pointer. A nil slice is absent.
 func viewBytes(bytes []byte) C.tillerkv_bytes {
 	switch {
 	case bytes == nil:

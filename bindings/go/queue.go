@@ -27,7 +27,8 @@ func (tx *Transaction) Enqueue(queue, value []byte, options *EnqueueOptions) err
 	if !given.DeliverAt.IsZero() {
 		unixMilliseconds = C.int64_t(given.DeliverAt.Add(time.Millisecond - 1).UnixMilli())
 	}
-	return tx.checkError(C.tillerkv_enqueue(tx.id, viewBytes(queue), viewBytes(value), unixMilliseconds, viewBytes(given.MessageID)))
+	messageID := viewBytes(given.MessageID)
+	return tx.checkError(C.tillerkv_enqueue(tx.id, viewBytes(queue), viewBytes(value), unixMilliseconds, messageID))
 }
 
 // CancelMessage removes the pending message with messageID, if there is one.
@@ -70,7 +71,8 @@ func (s *source) Consume(ctx context.Context, queue []byte, handler Handler, opt
 	defer consumer.releaseObject()
 	for err == nil && ctx.Err() == nil {
 		var claims [][]byte
-		if claims, err = awaitResult(ctx, needsCancellation, C.tillerkv_claim_messages(consumer.id), getByteStrings); len(claims) == 0 {
+		claims, err = awaitResult(ctx, needsCancellation, C.tillerkv_claim_messages(consumer.id), getByteStrings)
+		if len(claims) == 0 {
 			break
 		}
 		results := make(chan error)

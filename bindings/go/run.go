@@ -29,7 +29,8 @@ type BeginOptions struct {
 func (s *source) Begin(options *BeginOptions) *Transaction {
 	given := getOptions(options)
 	// A closed source returns a transaction too, whose calls fail.
-	owned, _ := takeResult(C.tillerkv_begin(s.id, C.bool(given.AllowStale), C.tillerkv_timeout(given.Timeout)), s.handle, getHandle)
+	operation := C.tillerkv_begin(s.id, C.bool(given.AllowStale), C.tillerkv_timeout(given.Timeout))
+	owned, _ := takeResult(operation, s.handle, getHandle)
 	return newTransaction(owned)
 }
 

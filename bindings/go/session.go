@@ -72,7 +72,8 @@ func (db *Database) OpenSession(ctx context.Context, clientID []byte, options *S
 	return callNative(ctx, db.handle, convert, func() future {
 		var memory arena
 		defer memory.freeBlocks()
-		return C.tillerkv_open_session(db.id, given.exportRequest(&memory, SessionRequest{ClientID: clientID}), given.exportOptions(ctx))
+		request := given.exportRequest(&memory, SessionRequest{ClientID: clientID})
+		return C.tillerkv_open_session(db.id, request, given.exportOptions(ctx))
 	})
 }
 

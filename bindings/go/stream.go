@@ -25,7 +25,9 @@ func newStream[T any](operation future, owner *handle, convertBatch func(result)
 // ReadBatch waits for an element, and returns it with those that are ready behind it. At the end of the stream, the
 // error is io.EOF. The end of ctx loses no element.
 func (s *Stream[T]) ReadBatch(ctx context.Context) ([]T, error) {
-	batch, err := callNative(ctx, s.handle, s.convertBatch, func() future { return C.tillerkv_read_batch(s.id, getTimeout(ctx)) })
+	batch, err := callNative(ctx, s.handle, s.convertBatch, func() future {
+		return C.tillerkv_read_batch(s.id, getTimeout(ctx))
+	})
 	if len(batch) == 0 && (err == nil || s.isClosed.Load()) {
 		return nil, io.EOF
 	}

@@ -115,7 +115,7 @@ const tillerkv_result* tillerkv_get_result(tillerkv_future* future);
 const tillerkv_result* tillerkv_wait_for_result(tillerkv_future* future);
 // Asks the operation to end early with TILLERKV_CANCELLED. Retrieve the result afterwards: it may still be a success,
 // or TILLERKV_UNKNOWN_OUTCOME for a run whose commit is pending. A cancelled read makes its transaction fail.
-// tillerkv_commit and tillerkv_open_lease ignore the request.
+// tillerkv_commit, tillerkv_delete_client and tillerkv_open_lease ignore the request.
 void tillerkv_cancel_future(tillerkv_future* future);
 // Must be the last call on `future`. Cancels a watch or another wait. A commit continues, and a failure of it that was
 // never retrieved is written to standard error.
@@ -165,6 +165,7 @@ tillerkv_future* tillerkv_open_snapshot(tillerkv_handle database, const uint64_t
 tillerkv_future* tillerkv_get_outcome(tillerkv_handle database, tillerkv_commit_id commit_id, tillerkv_timeout timeout);
 tillerkv_future* tillerkv_acknowledge_outcomes(tillerkv_handle database, tillerkv_commit_id commit_id,
                                                tillerkv_timeout timeout);
+tillerkv_future* tillerkv_delete_client(tillerkv_handle database, tillerkv_bytes client_id, tillerkv_timeout timeout);
 // Yields one tillerkv_statistics at once.
 tillerkv_future* tillerkv_get_statistics(tillerkv_handle database);
 // By default, only the timeouts of the earlier calls bound these two. The second blocks.

@@ -24,9 +24,14 @@ internal sealed class Scenarios(string addresses)
                 cancellation.Cancel();
                 await Task.WhenAny(call);
                 var error = (TillerKvException?)call.Exception?.InnerException;
-                Trace.Assert(error is null || (error.Code == ErrorCode.UnknownOutcome && error.CommitId == record.CommitId), $"{error}");
+                Trace.Assert(
+                    error is null || (error.Code == ErrorCode.UnknownOutcome && error.CommitId == record.CommitId),
+                    $"{error}");
                 Trace.Assert(record.IsCommitted == (error is null ? !call.IsCanceled : null));
-                if (record.IsCommitted ?? (await db.GetOutcomeAsync(record.CommitId!)).IsCommitted) Interlocked.Increment(ref commitCount);
+                if (record.IsCommitted ?? (await db.GetOutcomeAsync(record.CommitId!)).IsCommitted)
+                {
+                    Interlocked.Increment(ref commitCount);
+                }
             }
         }
         var session = await OpenCachedSession(db);
@@ -43,10 +48,36 @@ internal sealed class Scenarios(string addresses)
         }));
         await ExpectError<ArgumentException>(() => db.RunAsync(tx => tx.Add("\ud800", 1)));
         await ExpectError<ArgumentException>(async () => await await db.RunAsync(tx => new ValueTask(ReadAndAdd(tx))));
-        await ExpectError<ArgumentException>(() => db.RunAsync(new Action<Transaction>(async tx => await ReadAndAdd(tx))));
+        await ExpectError<ArgumentException>(
+            () => db.RunAsync(new Action<Transaction>(async tx => await ReadAndAdd(tx))));
         using var cancellation = new CancellationTokenSource();
         var addAndCancel = (Action<Transaction>)AddOne + (_ => cancellation.Cancel());
-        await ExpectError<OperationCanceledException>(() => db.RunAsync(addAndCancel, cancellationToken: cancellation.Token));
+        await ExpectError<OperationCanceledException>(
+            () => db.RunAsync(addAndCancel, cancellationToken: cancellation.Token));
+    }
+
+    public async Task CancelWaits()
+    {
+        await using var session = await OpenCachedSession(db);
+        using var snapshot = await db.SnapshotAsync();
+        using var watch = snapshot.Watch("count");
+        using var feed = db.ReadChanges(KeyRange.FromPrefix("count"), snapshot.Version);
+        async Task WaitForChange(CancellationToken token)
+        {
+            while ((await feed.ReadAsync(cancellationToken: token))!.Changes.Length == 0) { }
+        }
+        using var cancellation = new CancellationTokenSource();
+        Task[] waits =
+        [
+            watch.WaitAsync(cancellation.Token),
+            WaitForChange(cancellation.Token),
+            session.WaitUntilFencedAsync(cancellationToken: cancellation.Token),
+            db.ConsumeAsync("mail", (tx, _) => ReadAndAdd(tx), cancellationToken: cancellation.Token),
+        ];
+        cancellation.Cancel();
+        foreach (var wait in waits) await ExpectError<OperationCanceledException>(() => new(wait));
+        await session.RunAsync(AddOne);
+        await Task.WhenAll(watch.WaitAsync(), WaitForChange(CancellationToken.None));
     }
 
     // No server has the address, so the read is in progress when the function returns.
@@ -95,16 +126,33 @@ internal sealed class Scenarios(string addresses)
         await db.CloseAsync();
     }
 
+    public void DiscardFailedTask()
+    {
+        var task = StartFailingTask();
+        for (; task.IsAlive; GC.Collect()) Thread.Sleep(1);
+        GC.WaitForPendingFinalizers();
+    }
+
     public static Task PackTuples()
     {
         var packed = TupleKey.Pack("a", 17, (-1, true), Guid.Parse("00010203-0405-0607-0809-0a0b0c0d0e0f"));
         Console.Write(Convert.ToHexString(packed));
-        Trace.Assert(TupleKey.GetPrefixRange(1) == new KeyRange(new byte[] { 0x15, 1, 0 }, new byte[] { 0x15, 1, 0xff }));
+        Trace.Assert(
+            TupleKey.GetPrefixRange(1) == new KeyRange(new byte[] { 0x15, 1, 0 }, new byte[] { 0x15, 1, 0xff }));
         return Task.CompletedTask;
     }
 
     private static Task Main(string[] arguments) =>
-        (Task)typeof(Scenarios).GetMethod(arguments[1])!.Invoke(new Scenarios(arguments[0]), [])!;
+        (Task?)typeof(Scenarios).GetMethod(arguments[1])!.Invoke(new Scenarios(arguments[0]), []) ?? Task.CompletedTask;
+
+    [MethodImpl(MethodImplOptions.NoInlining)]
+    private WeakReference StartFailingTask()
+    {
+        var call = db.RunAsync(tx => tx.Clear(new byte[] { 0xff }));
+        // No idle thread of the pool then refers to the task.
+        SpinWait.SpinUntil(() => call.IsCompleted);
+        return new(call.AsTask());
+    }
 
     private static void AddOne(Transaction tx) => tx.Add("count", 1);
 

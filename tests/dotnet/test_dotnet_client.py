@@ -35,6 +35,7 @@ def test_end_of_a_cancelled_run_says_whether_it_was_applied(db, run_scenario):
 @pytest.mark.parametrize(
     "name, expected_count",
     [
+        ("CancelWaits", 1),
         ("MakeMistakes", 0),
         ("ReturnWithUnawaitedCalls", 20),
         ("ExitWithUnawaitedCalls", 20),
@@ -56,6 +57,10 @@ def test_call_after_the_function_is_reported(run_scenario):
 
 def test_unseen_failure_is_reported_at_the_exit(run_scenario):
     assert "system key" in run_scenario("LeaveFailureUnseen", expected_exit_code=1).stderr
+
+
+def test_failure_of_a_collected_task_is_reported(run_scenario):
+    assert "system key" in run_scenario("DiscardFailedTask").stderr
 
 
 def test_tuple_has_the_bytes_of_other_clients(run_scenario):

@@ -100,8 +100,11 @@ func TestErrorOfAnInterruptedRunSaysWhetherItWasApplied(t *testing.T) {
 				if !failure.IsRetryable {
 					t.Errorf("%v is not retryable", err)
 				}
-			} else if expectEqual(t, errors.Unwrap(err), nil); requireValue(db.GetOutcome(background, *failure.CommitID)).IsCommitted {
-				commitCount.Add(1)
+			} else {
+				expectEqual(t, errors.Unwrap(err), nil)
+				if requireValue(db.GetOutcome(background, *failure.CommitID)).IsCommitted {
+					commitCount.Add(1)
+				}
 			}
 		}
 		var workers sync.WaitGroup

@@ -11,16 +11,19 @@ internal sealed record Step(string Operation, string[] Arguments, int Number, bo
     internal KeyRange Range => new(Keys[0], Keys[1]);
 }
 
-internal sealed record Job(Step[][] Transactions, string Mode, int Concurrency, double Duration, ulong Version, string ClientId);
+internal sealed record Job(
+    Step[][] Transactions, string Mode, int Concurrency, double Duration, ulong Version, string ClientId);
 
 internal sealed class Executor(Job job, Database db, Snapshot snapshot, TransactionSource source)
 {
     private const uint Crc32Polynomial = 0xedb88320;
 
-    private static readonly JsonSerializerOptions JsonOptions = new() { PropertyNamingPolicy = JsonNamingPolicy.SnakeCaseLower };
+    private static readonly JsonSerializerOptions JsonOptions =
+        new() { PropertyNamingPolicy = JsonNamingPolicy.SnakeCaseLower };
     // The standard library has no public CRC-32.
     private static readonly uint[] Crc32Table = [.. Enumerable.Range(0, 256).Select(
-        index => Enumerable.Range(0, 8).Aggregate((uint)index, (entry, _) => entry >> 1 ^ (entry & 1) * Crc32Polynomial))];
+        index =>
+            Enumerable.Range(0, 8).Aggregate((uint)index, (entry, _) => entry >> 1 ^ (entry & 1) * Crc32Polynomial))];
 
     private readonly List<double> latencies = [];
     private readonly List<uint> checksums = [];
@@ -32,7 +35,8 @@ internal sealed class Executor(Job job, Database db, Snapshot snapshot, Transact
         await using var db = Database.Connect(arguments[0]);
         using var snapshot = await db.SnapshotAsync(job.Version == 0 ? null : job.Version);
         var options = new SessionOptions { CacheRanges = job.Mode == "cached" ? [KeyRange.FromPrefix("")] : [] };
-        TransactionSource source = job.Mode is "session" or "cached" ? await db.OpenSessionAsync(job.ClientId, options) : db;
+        TransactionSource source = job.Mode is "session" or "cached" ? await db.OpenSessionAsync(job.ClientId, options)
+            : db;
         Console.WriteLine("ready");
         input.ReadLine();
         Console.WriteLine(JsonSerializer.Serialize(await new Executor(job, db, snapshot, source).ExecuteJob()));
@@ -54,7 +58,10 @@ internal sealed class Executor(Job job, Database db, Snapshot snapshot, Transact
     {
         if (step.Operation == "get") return [await reader.GetAsync(step.Keys[0])];
         if (step.Operation == "get_many") return await reader.GetManyAsync(step.Keys);
-        if (step.Operation == "scan") return FlattenRows(await reader.GetRangeAsync(step.Range, step.Number, step.IsReverse));
+        if (step.Operation == "scan")
+        {
+            return FlattenRows(await reader.GetRangeAsync(step.Range, step.Number, step.IsReverse));
+        }
         List<Row> rows = [];
         await foreach (var row in reader.IterateRangeAsync(step.Range)) rows.Add(row);
         return FlattenRows(rows);
@@ -113,7 +120,10 @@ internal sealed class Executor(Job job, Database db, Snapshot snapshot, Transact
             lock (latencies)
             {
                 index = latencies.Count;
-                if (job.Duration > 0 ? stopwatch.Elapsed.TotalSeconds >= job.Duration : index == job.Transactions.Length) return;
+                if (job.Duration > 0 ? stopwatch.Elapsed.TotalSeconds >= job.Duration : index == job.Transactions.Length)
+                {
+                    return;
+                }
                 latencies.Add(0);
                 checksums.Add(0);
             }

@@ -43,6 +43,9 @@ internal static unsafe partial class Native
     internal static partial NativeFuture tillerkv_acknowledge_outcomes(
         NativeHandle database, NativeCommitId commitId, NativeTimeout timeout);
     [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_delete_client(
+        NativeHandle database, Bytes clientId, NativeTimeout timeout);
+    [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_get_statistics(NativeHandle database);
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_finish_calls(NativeHandle database, NativeTimeout timeout);
@@ -55,7 +58,8 @@ internal static unsafe partial class Native
         NativeHandle reader, NativeRange range, NativeBool isSnapshot);
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_read(
-        NativeHandle reader, NativeBytes* keys, nint keyCount, NativeRange* ranges, nint rangeCount, NativeBool isSnapshot);
+        NativeHandle reader, NativeBytes* keys, nint keyCount, NativeRange* ranges, nint rangeCount,
+        NativeBool isSnapshot);
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_iterate_range(
         NativeHandle reader, Bytes begin, Bytes end, NativeBool isReverse, NativeBool isSnapshot);

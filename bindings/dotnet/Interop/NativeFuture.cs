@@ -33,7 +33,8 @@ internal readonly record struct NativeFuture(nint Pointer)
     {
         if (!IsComplete())
         {
-            using var registration = cancellationToken.UnsafeRegister(future => tillerkv_cancel_future((NativeFuture)future!), this);
+            using var registration = cancellationToken.UnsafeRegister(
+                future => tillerkv_cancel_future((NativeFuture)future!), this);
             await Notifier.RequestNotification(this).ConfigureAwait(false);
         }
         return TakeResult(convert, cancellationToken);

@@ -16,7 +16,8 @@ internal readonly record struct NativeTimeout(long Nanoseconds)
         null => 0,
         _ when timeout == Timeout.InfiniteTimeSpan => long.MaxValue,
         { Ticks: <= 0 } => -1,
-        { Ticks: var ticks } => Math.Min(ticks, long.MaxValue / TimeSpan.NanosecondsPerTick) * TimeSpan.NanosecondsPerTick,
+        { Ticks: var ticks } =>
+            Math.Min(ticks, long.MaxValue / TimeSpan.NanosecondsPerTick) * TimeSpan.NanosecondsPerTick,
     });
 }
 
@@ -92,13 +93,16 @@ internal readonly record struct NativeStatus(nint Error)
     }
 }
 
-internal readonly record struct NativeConnectOptions(NativeBytes ClusterId, NativeBytes TlsDirectory, ulong CacheMemoryBytes);
+internal readonly record struct NativeConnectOptions(
+    NativeBytes ClusterId, NativeBytes TlsDirectory, ulong CacheMemoryBytes);
 internal readonly record struct NativeRange(NativeBytes Begin, NativeBytes End, uint Limit, bool IsReverse);
 internal readonly record struct NativeRow(NativeBytes Key, NativeBytes Value);
 internal readonly record struct NativeReadResult(nint Values, nint Ranges);
-internal readonly record struct NativeRunOutcome(bool IsKnown, bool IsCommitted, NativeCommitId CommitId, ulong Version);
+internal readonly record struct NativeRunOutcome(
+    bool IsKnown, bool IsCommitted, NativeCommitId CommitId, ulong Version);
 internal readonly record struct NativeSessionRequest(NativeBytes ClientId, NativeArray CacheRanges);
-internal readonly record struct NativeSessionOptions(ulong PipelineDepth, nint Lease, ulong ExpectedOwner, NativeTimeout Timeout);
+internal readonly record struct NativeSessionOptions(
+    ulong PipelineDepth, nint Lease, ulong ExpectedOwner, NativeTimeout Timeout);
 internal readonly record struct NativeSession(
     ulong Handle, NativeBytes ClientId, ulong Generation, bool HasCacheRanges, nint Error, SessionEventKind EventKind);
 internal readonly record struct NativeLeaseOptions(

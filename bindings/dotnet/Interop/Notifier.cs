@@ -17,7 +17,10 @@ internal static unsafe class Notifier
         {
             if (notifier != 0) return;
             var created = tillerkv_create_notifier();
-            if (created == 0) throw new TillerKvException(ErrorCode.IoError, $"eventfd: {Marshal.GetLastPInvokeErrorMessage()}");
+            if (created == 0)
+            {
+                throw new TillerKvException(ErrorCode.IoError, $"eventfd: {Marshal.GetLastPInvokeErrorMessage()}");
+            }
             new Thread(() => RunThread(created)) { IsBackground = true, Name = "tillerkv-notify" }.UnsafeStart();
             notifier = created;
         }

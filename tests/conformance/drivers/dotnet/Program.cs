@@ -30,7 +30,8 @@ internal static class Program
             var request = JsonNode.Parse(line)!;
             var id = (int)request["id"]!;
             if (request["has_failed"] is { } hasFailed) FunctionResults[id].SetResult((bool)hasFailed);
-            else ServeRequest(new(id, (string)request["method"]!, new(request["arguments"])), Objects[(int)request["target"]!]);
+            else ServeRequest(
+                new(id, (string)request["method"]!, new(request["arguments"])), Objects[(int)request["target"]!]);
         }
     }
 
@@ -61,11 +62,17 @@ internal static class Program
         ulong or long => new { @int = Convert.ToString(value, CultureInfo.InvariantCulture) },
         Enum name => JsonNamingPolicy.SnakeCaseLower.ConvertName(name.ToString()),
         TillerKvException error => new { error_value = EncodeError(error) },
-        LeaseRecord(var id, var name, var content, var isLive) => new { lease_record = EncodeValue((id, name, content, isLive)) },
+        LeaseRecord(var id, var name, var content, var isLive) =>
+            new { lease_record = EncodeValue((id, name, content, isLive)) },
         Change(var version, var time, var clientId, var annotation, var mutations) =>
-            new { change = EncodeValue((version, time.ToUnixTimeMilliseconds() / 1e3, clientId, annotation, mutations)) },
+            new
+            {
+                change = EncodeValue(
+                (version, time.ToUnixTimeMilliseconds() / 1e3, clientId, annotation, mutations))
+            },
         Mutation(var type, var key, var content, var end, var delta) =>
-            EncodeValue((type, key, content, end, type is >= MutationType.Add and <= MutationType.SetMin ? delta : (long?)null)),
+            EncodeValue((type, key, content, end,
+                type is >= MutationType.Add and <= MutationType.SetMin ? delta : (long?)null)),
         Row row => EncodeValue((row.Key, row.Value)),
         KeyRange range => EncodeValue((range.Begin, range.End)),
         CommitId id => EncodeValue((id.ClientId, id.Sequence)),

@@ -37,7 +37,12 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
     {
         (_, "connect") => Database.Connect(
             Arguments[0].Text!,
-            new() { ClusterId = Arguments[1].Text, TlsDirectory = Arguments[2].Text, CacheMemoryBytes = Arguments[3].Unsigned }),
+            new()
+            {
+                ClusterId = Arguments[1].Text,
+                TlsDirectory = Arguments[2].Text,
+                CacheMemoryBytes = Arguments[3].Unsigned
+            }),
         (_, "get_prefix_range") => KeyRange.FromPrefix(Arguments[0].Bytes),
         (_, "repack") => TupleKey.Pack(TupleKey.Unpack(Arguments[0].Bytes)),
         (_, "RunRecord") => new RunRecord(),
@@ -46,7 +51,8 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         (RunRecord record, "version") => record.Version,
         (TransactionSource source, "begin") => source.Begin(Arguments[1].Flag, Arguments[0].Duration),
         (TransactionSource source, "run" or "submit") => await AwaitTask(
-            source.RunAsync(tx => Program.CallFunction(Id, tx, null), Arguments[0].Duration, (RunRecord?)Arguments[1].Target).AsTask()),
+            source.RunAsync(tx => Program.CallFunction(Id, tx, null), Arguments[0].Duration,
+                (RunRecord?)Arguments[1].Target).AsTask()),
         (TransactionSource source, "consume") => await AwaitTask(source.ConsumeAsync(
             Arguments[0].Bytes, (tx, message) => Program.CallFunction(Id, tx, message),
             new() { Timeout = Arguments[1].Duration, MaxAttempts = Arguments[2].Count })),
@@ -66,7 +72,8 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         (CachedSnapshot snapshot, "version") => snapshot.Version,
         (CachedSnapshot snapshot, "get") => snapshot.Get(Arguments[0].Bytes),
         (CachedSnapshot snapshot, "get_many") => snapshot.GetMany(Arguments[0].Keys),
-        (CachedSnapshot snapshot, "get_range") => snapshot.GetRange(Arguments.Range, Arguments[2].Count, Arguments[3].Flag),
+        (CachedSnapshot snapshot, "get_range") =>
+            snapshot.GetRange(Arguments.Range, Arguments[2].Count, Arguments[3].Flag),
         (Snapshot snapshot, "version") => snapshot.Version,
         (Snapshot snapshot, "close") => CallAction(snapshot.Dispose),
         (Snapshot snapshot, _) => await CallReader(snapshot),
@@ -105,7 +112,10 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         new(async () => await reader.ReadAsync(timeout), reader);
 
     private ChangeFeed OpenFeed(Database db, ulong version) =>
-        new(db.ReadChanges(Arguments.Range, version, Arguments[3].Unsigned), Arguments[4].Duration) { Version = version };
+        new(db.ReadChanges(Arguments.Range, version, Arguments[3].Unsigned), Arguments[4].Duration)
+        {
+            Version = version
+        };
 
     private SessionOptions GetSessionOptions(int depthIndex)
     {
@@ -122,13 +132,17 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
     {
         "snapshot" => await db.SnapshotAsync(Arguments[0].Unsigned, Arguments[1].Flag, Arguments[2].Duration),
         "get_outcome" => await db.GetOutcomeAsync(Arguments.CommitId!, Arguments[2].Duration),
-        "acknowledge_outcomes" => await AwaitTask(db.AcknowledgeOutcomesAsync(Arguments.CommitId!, Arguments[2].Duration)),
-        "open_session" => await db.OpenSessionAsync(Arguments[0].Bytes, GetSessionOptions(3) with { CacheRanges = Arguments[2].Ranges }),
+        "acknowledge_outcomes" =>
+            await AwaitTask(db.AcknowledgeOutcomesAsync(Arguments.CommitId!, Arguments[2].Duration)),
+        "open_session" => await db.OpenSessionAsync(
+            Arguments[0].Bytes, GetSessionOptions(3) with { CacheRanges = Arguments[2].Ranges }),
         "open_sessions" => WrapReader(
-            db.OpenSessions(Arguments[0].Elements.Select(pair => new SessionRequest(pair[0].Bytes, pair[1].Ranges)), GetSessionOptions(2)),
+            db.OpenSessions(Arguments[0].Elements.Select(pair => new SessionRequest(pair[0].Bytes, pair[1].Ranges)),
+                GetSessionOptions(2)),
             timeout: null),
         "read_session_events" => WrapReader(db.ReadSessionEvents(), Arguments[0].Duration),
         "read_changes" => OpenFeed(db, Arguments[2].Unsigned ?? 0),
+        "delete_client" => await AwaitTask(db.DeleteClientAsync(Arguments[0].Bytes, Arguments[1].Duration)),
         "watch_leases" => WrapReader(db.WatchLeases(), Arguments[0].Duration),
         "open_lease" => await db.OpenLeaseAsync(Arguments[0].Bytes, new()
         {
@@ -141,7 +155,8 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         "list_leases" => await db.ListLeasesAsync(Arguments[0].Duration),
         "get_owner" => await db.GetOwnerAsync(Arguments[0].Bytes, Arguments[1].Duration),
         "list_sessions" =>
-            await db.ListSessionsAsync(Arguments[0].Unsigned ?? 0, Arguments[2].Count, Arguments[3].Count, Arguments[1].Duration),
+            await db.ListSessionsAsync(
+                Arguments[0].Unsigned ?? 0, Arguments[2].Count, Arguments[3].Count, Arguments[1].Duration),
         "get_statistics" => db.GetStatistics(),
         "close" => await AwaitTask(db.CloseAsync(Arguments[0].Duration)),
         _ => throw new MissingMethodException(Method),
@@ -155,14 +170,17 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         "add" => CallAction(() => tx.Add(Arguments[0].Bytes, Arguments[1].Signed)),
         "set_max" => CallAction(() => tx.SetMax(Arguments[0].Bytes, Arguments[1].Signed)),
         "set_min" => CallAction(() => tx.SetMin(Arguments[0].Bytes, Arguments[1].Signed)),
-        "set_versionstamped_key" => CallAction(() => tx.SetVersionstampedKey(Arguments[0].Bytes, Arguments[1].Count, Arguments[2].Bytes)),
+        "set_versionstamped_key" =>
+            CallAction(() => tx.SetVersionstampedKey(Arguments[0].Bytes, Arguments[1].Count, Arguments[2].Bytes)),
         "append_row" => CallAction(() => tx.AppendRow(Arguments[0].Bytes, Arguments[1].Bytes)),
         "set_annotation" => CallAction(() => tx.SetAnnotation(Arguments[0].Bytes)),
         "add_read_conflict_range" => CallAction(() => tx.AddReadConflictRange(Arguments.Range)),
         "enqueue" when Arguments[3].IsNull =>
-            CallAction(() => tx.Enqueue(Arguments[0].Bytes, Arguments[1].Bytes, DateTimeOffset.UnixEpoch + Arguments[2].Duration)),
+            CallAction(() => tx.Enqueue(Arguments[0].Bytes, Arguments[1].Bytes,
+                DateTimeOffset.UnixEpoch + Arguments[2].Duration)),
         "enqueue" => CallAction(
-            () => tx.Enqueue(Arguments[0].Bytes, Arguments[1].Bytes, Arguments[3].Bytes, DateTimeOffset.UnixEpoch + Arguments[2].Duration)),
+            () => tx.Enqueue(Arguments[0].Bytes, Arguments[1].Bytes, Arguments[3].Bytes,
+                DateTimeOffset.UnixEpoch + Arguments[2].Duration)),
         "cancel_message" => CallAction(() => tx.CancelMessage(Arguments[0].Bytes, Arguments[1].Bytes)),
         "commit" => await tx.CommitAsync(Arguments.CommitId, Arguments[2].Duration),
         "commit_id" => tx.CommitId,
@@ -171,7 +189,8 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
     };
 
     // The last argument of each read is `snapshot`.
-    private Reader SelectView(Reader reader) => reader is Transaction tx && Arguments.Elements.Last().Flag ? tx.WithoutConflicts : reader;
+    private Reader SelectView(Reader reader) =>
+        reader is Transaction tx && Arguments.Elements.Last().Flag ? tx.WithoutConflicts : reader;
 
     private async Task<object?> CallReader(Reader reader) => Method switch
     {
@@ -179,8 +198,10 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         "get_many" => await SelectView(reader).GetManyAsync(Arguments[0].Keys),
         "get_range" => await SelectView(reader).GetRangeAsync(Arguments.Range, Arguments[2].Count, Arguments[3].Flag),
         "read" => await SelectView(reader).ReadAsync(
-            Arguments[0].Keys, Arguments[1].Elements.Select(read => new RangeRead(read.Range, read[2].Count, read[3].Flag))),
-        "iterate_range" => new RangeIterator(SelectView(reader).IterateRangeAsync(Arguments.Range, Arguments[2].Flag).GetAsyncEnumerator()),
+            Arguments[0].Keys, Arguments[1].Elements.Select(
+                read => new RangeRead(read.Range, read[2].Count, read[3].Flag))),
+        "iterate_range" => new RangeIterator(
+            SelectView(reader).IterateRangeAsync(Arguments.Range, Arguments[2].Flag).GetAsyncEnumerator()),
         "watch" => reader.Watch(Arguments[0].Bytes, Arguments[1].Duration),
         "watch_range" => reader.WatchRange(Arguments.Range, Arguments[2].Duration),
         _ => throw new MissingMethodException(Method),

@@ -149,6 +149,8 @@ func (r request) callDatabase(db *tillerkv.Database, arguments []argument) (any,
 		return wrapStream(requireSuccess(db.ReadSessionEvents()), arguments[0]), nil
 	case "read_changes":
 		return openChangeFeed(db, arguments)
+	case "delete_client":
+		return nil, db.DeleteClient(arguments[1].getContext(), arguments[0].getBytes())
 	case "watch_leases":
 		return wrapStream(requireSuccess(db.WatchLeases()), arguments[0]), nil
 	case "open_lease":
