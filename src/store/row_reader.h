@@ -32,6 +32,8 @@ struct RowQuery {
   bool starts_transaction = false;
   // The read succeeds only while pin_version reaches all keys.
   bool is_pin_probe = false;
+  // With `version` 0, the store may choose a different version for each key, and so need not wait for a common one.
+  bool allows_mixed_versions = false;
   // The client connection, or 0. A store at its limit refuses the reads of the connections that have the most.
   std::uint64_t connection_id = 0;
 };

@@ -30,6 +30,7 @@ foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_
                   copy_differing_rows durable_abort fence gap_conflicts
                   replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version
                   keep_caller_id outcome_generation reserved_sequences session_sequence_gap sessionless_abort
+                  read_after_eviction
                   unknown_session_opening feed_cursor_in_batch feed_gap load_tombstones tombstone_watermarks)
   add_test(NAME safeguard_${safeguard} COMMAND simulator --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()

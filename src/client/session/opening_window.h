@@ -30,7 +30,8 @@ class OpeningWindow {
   }
 
  private:
-  static constexpr std::size_t kMinClusterSize = 2048;
+  // A fifth of all requests in flight when commits use up the default credits, whichever queue is the longest.
+  static constexpr std::size_t kMinClusterSize = 4096;
   static constexpr std::size_t kMinSize = 16;
   // An open_session waits behind at most this many cache loads.
   static constexpr std::size_t kMaxSize = 2048;

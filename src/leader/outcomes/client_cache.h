@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/cache_line.h"
+#include "leader/conflict/memory.h"
 #include "tillerkv/error.h"
 
 namespace tillerkv {
@@ -18,7 +19,7 @@ namespace tillerkv {
 // No call does work in proportion to the size of the whole cache.
 class ClientCache {
  public:
-  // The memory of a typical entry in a full cache: a slot of 128 bytes and a control byte, at a load of 7/8.
+  // The memory of a typical entry in a full cache: a node of 128 bytes, and its part of the index.
   static constexpr std::size_t kBytesPerEntry = 148;
 
   struct Entry {
@@ -28,6 +29,7 @@ class ClientCache {
 
   // Every row written after `base_version` will be put into the cache.
   explicit ClientCache(std::size_t max_client_count, Version base_version = 0);
+  ~ClientCache();
 
   // Two steps that start to load an entry. The second reads what the first loads.
   void prefetch_index(std::string_view client_id) const;
@@ -39,6 +41,8 @@ class ClientCache {
   Version get_write_version_bound(const Entry& entry) const {
     return entry.write_version != 0 ? entry.write_version : last_forgotten_version_;
   }
+  // No row for which find_entry misses has changed after this version, unless its entry was invalidated.
+  Version get_last_forgotten_version() const { return last_forgotten_version_; }
   // Never evicts an entry whose write_version is above `committed_version`.
   void put_entry(std::string_view client_id, const Entry& entry, Version committed_version);
   // The next find_entry misses, until put_entry.
@@ -53,48 +57,62 @@ class ClientCache {
   // Erasing an entry instead would make its client ID look unused.
   static constexpr Version kInvalidVersion = ~Version{0};
 
-  // Typical IDs and rows are stored in the table's slot, so that a lookup follows no pointer.
-  struct StoredId {
-    std::string_view get_text() const { return {bytes.data(), bytes.size()}; }
-
-    absl::InlinedVector<char, 32> bytes;
-  };
-  struct StoredRow {
-    absl::InlinedVector<char, 72> bytes;
+  // Typical IDs and rows are inline. Nodes never move, and another thread maps their pages, so that a new leader's
+  // thread spends no time on page faults while it fills the cache. See journal/cold-leader.md.
+  struct Node {
+    absl::InlinedVector<char, 32> client_id;
+    absl::InlinedVector<char, 72> row;
     Version write_version = 0;
   };
-  struct HashedId {
-    explicit HashedId(std::string_view client_id);
-    std::string_view get_text() const { return text; }
+  static constexpr std::size_t kNodesPerPage = conflict::kPageBytes / sizeof(Node);
 
-    std::string_view text;
-    std::uint64_t hash;
+  // It holds the hash, so that a rehash reads no node.
+  struct Slot {
+    std::uint32_t hash;
+    std::uint32_t node_index;
   };
-  // Equals the first slot with the same hash byte, and prefetches that slot instead of reading it.
-  struct PrefetchedId : HashedId {};
-  struct IdHash {
-    using is_transparent = void;
-    std::size_t operator()(const HashedId& id) const { return id.hash; }
-    std::size_t operator()(const StoredId& id) const { return HashedId(id.get_text()).hash; }
+  struct Lookup {
+    Lookup(const ClientCache& cache, std::string_view client_id);
+
+    const ClientCache& cache;
+    std::string_view client_id;
+    std::uint32_t hash = 0;
+    std::size_t partition_index = 0;
   };
-  struct IdEqual {
+  // Equals the first slot with the same hash, and prefetches its node instead of reading it.
+  struct PrefetchingLookup : Lookup {};
+  struct SlotHash {
     using is_transparent = void;
-    bool operator()(const auto& left, const auto& right) const { return left.get_text() == right.get_text(); }
-    bool operator()(const StoredId& stored, const PrefetchedId& /*id*/) const {
-      prefetch_bytes(&stored, sizeof(StoredId) + sizeof(StoredRow));
-      return true;
+    std::size_t operator()(const auto& key) const { return key.hash; }
+  };
+  struct SlotEqual {
+    using is_transparent = void;
+    bool operator()(const Slot& left, const Slot& right) const { return left.node_index == right.node_index; }
+    bool operator()(const Slot& slot, const Lookup& lookup) const {
+      return slot.hash == lookup.hash &&
+             std::string_view(lookup.cache.get_node(slot.node_index).client_id) == lookup.client_id;
+    }
+    bool operator()(const Slot& slot, const PrefetchingLookup& lookup) const {
+      prefetch_bytes(&lookup.cache.get_node(slot.node_index), sizeof(Node));
+      return slot.hash == lookup.hash;
     }
   };
-  using Entries = absl::flat_hash_map<StoredId, StoredRow, IdHash, IdEqual>;
+  using Slots = absl::flat_hash_set<Slot, SlotHash, SlotEqual>;
   struct Partition {
-    Entries entries;
+    Slots slots;
     bool has_dropped_row = false;
   };
 
+  Node& get_node(std::uint32_t index) const { return pages_[index / kNodesPerPage][index % kNodesPerPage]; }
+  Node* find_node(const Lookup& lookup) const;
+  // Requires that find_node returns null.
+  Node& add_node(const Lookup& lookup);
   void evict_entries(Partition& partition, Version committed_version);
-  // The table uses the low bits of the hash.
-  std::size_t find_partition_index(const HashedId& id) const { return ((id.hash >> 32) * partitions_.size()) >> 32; }
 
+  conflict::PagePool page_pool_;
+  std::vector<Node*> pages_;
+  std::uint32_t node_count_ = 0;  // Includes the free ones.
+  std::vector<std::uint32_t> free_node_indexes_;
   std::vector<Partition> partitions_;
   std::size_t max_partition_size_;
   Version last_forgotten_version_;  // Every row written after it has an entry with its write_version.

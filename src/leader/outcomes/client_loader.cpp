@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kClientsPerRead = 128;
 // A load first waits for the commit of the client's last batch, and afterwards all of its requests are queued again.
 constexpr std::size_t kSequencesPerLoad = 1024;
+// Each read costs the leader a packet to and from each shard, so the misses of this interval share one.
+constexpr Duration kMinReadInterval = 500us;
 constexpr Duration kReadTimeout = 2s;
 constexpr Duration kRetryDelay = 20ms;
 
@@ -18,9 +20,11 @@ constexpr Duration kRetryDelay = 20ms;
 
 ClientLoader::ClientLoader(EventLoop& loop, RowReader& rows, Resolver& resolver, const CommitPoint& commit_point,
                            std::function<void()> handle_loaded)
-    : reader_(rows),
+    : loop_(loop),
+      reader_(rows),
       resolver_(resolver),
       commit_point_(commit_point),
+      unchanged_point_(commit_point),
       handle_loaded_(std::move(handle_loaded)),
       read_timer_(loop.create_timer([this] { start_reads(); })),
       retry_timer_(loop.create_timer([this] {
@@ -60,7 +64,8 @@ std::optional<ClientLoader::LoadedClient> ClientLoader::take_loaded_client() {
 }
 
 void ClientLoader::schedule_reads() {
-  if (!unread_ids_.empty() && !read_timer_->is_pending()) read_timer_->start(Duration::zero());
+  if (unread_ids_.empty() || read_timer_->is_pending()) return;
+  read_timer_->start(std::max<Duration>(Duration::zero(), next_read_time_ - loop_.get_time()));
 }
 
 void ClientLoader::start_reads() {
@@ -80,8 +85,14 @@ void ClientLoader::start_reads() {
   if (!client_ids.empty()) read_client_rows(std::move(client_ids));
 }
 
+// A read at the commit point would wait for the replicas' apply lag, which is longest during the claims of a takeover.
 void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
-  RowQuery query;
+  next_read_time_ = loop_.get_time() + kMinReadInterval;
+  if (unchanged_point_.version < resolver_.get_client_cache().get_last_forgotten_version() &&
+      is_safeguard_enabled("read_after_eviction")) {
+    unchanged_point_ = commit_point_;
+  }
+  RowQuery query{.known_point = unchanged_point_, .allows_mixed_versions = true};
   const bool needs_key = !resolver_.find_tombstone_key();
   if (needs_key) append_string(query.keys, std::string(kClientRecordPrefix) += get_tombstone_key_id());
   for (const std::string& id : client_ids) append_string(query.keys, std::string(kClientRecordPrefix) + id);
@@ -107,7 +118,7 @@ void ClientLoader::read_tombstones(std::vector<std::string> client_ids) {
   const auto make_key = [key = resolver_.find_tombstone_key().value_or(0)](const std::string& client_id) {
     return std::string(kClientRecordPrefix) + compute_tombstone_id(key, client_id);
   };
-  RowQuery query;
+  RowQuery query{.known_point = commit_point_};
   for (const std::string& client_id : client_ids) append_string(query.keys, make_key(client_id));
   send_read(std::move(query), [this, make_key, client_ids = std::move(client_ids)](Result<RowSet>& rows) {
     ByteReader values(rows ? rows->values : std::string_view());
@@ -137,7 +148,7 @@ void ClientLoader::read_overflow_rows(const LoadedClient& client) {
 }
 
 void ClientLoader::read_overflow_ranges(const std::string& client_id, std::map<std::uint64_t, KeyRange> ranges) {
-  RowQuery query;
+  RowQuery query{.known_point = commit_point_};
   for (const auto& [sequence, range] : ranges | std::views::take(kMaxRangesPerRead)) {
     query.scans.emplace_back(range.begin, range.end, /*limit=*/1);
   }
@@ -166,10 +177,9 @@ void ClientLoader::read_overflow_ranges(const std::string& client_id, std::map<s
   });
 }
 
-// Any version of this epoch from the commit point on gives the same rows, since this leader does not change them while
+// Any version of this epoch from query.known_point on gives the same rows, since this leader does not change them while
 // the client is held.
 void ClientLoader::send_read(RowQuery query, RowReader::Callback callback) {
-  query.known_point = commit_point_;
   query.timeout = kReadTimeout;
   reader_.read_rows(std::move(query), [this, callback = std::move(callback)](Result<RowSet>& rows) mutable {
     if (rows && resolver_.is_from_later_epoch(rows->known_point)) {

@@ -52,9 +52,12 @@ class ClientLoader {
   void schedule_retry(const std::string& client_id, const Result<RowSet>& rows, const std::string& key);
   void finish_client(const std::string& client_id);
 
+  EventLoop& loop_;
   ScopedReader reader_;
   Resolver& resolver_;
   const CommitPoint& commit_point_;
+  CommitPoint unchanged_point_;  // No client row that the cache misses has changed after it.
+  Instant next_read_time_{};
   std::function<void()> handle_loaded_;
   absl::node_hash_map<std::string, LoadedClient> clients_;
   std::vector<std::string> unread_ids_;

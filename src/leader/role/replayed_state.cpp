@@ -69,8 +69,11 @@ void ReplayedState::reset_resolver(const RecordHeader& base) {
   discard_resolver();
   resolver_ = std::make_unique<Resolver>(options_, base, make_executor(index_loop_));
   commit_point_ = base.get_point();
-  preloader_.emplace(loop_, rows_, options_, *resolver_, base.get_point(),
-                     [this] { return is_following_ && log_.get_commit_point().index > commit_point_.index; });
+  preloader_.emplace(loop_, rows_, options_, *resolver_, base.get_point(), [this] {
+    using Priority = ClientPreloader::Priority;
+    if (!is_following_) return Priority::high;
+    return log_.get_commit_point().index > commit_point_.index ? Priority::paused : Priority::low;
+  });
 }
 
 void ReplayedState::handle_log_records(std::span<const LogRecordPtr> records, bool is_committed) {

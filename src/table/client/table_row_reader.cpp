@@ -39,13 +39,14 @@ Result<RowSet> take_rows(proto::ReadReply& reply) {
 
 void TableRowReader::read_rows(RowQuery query, Callback callback) {
   const std::uint64_t connection_id = query.connection_id;
+  const bool allows_mixed_versions = query.allows_mixed_versions;
   open_router().read_rows(
       encode_query(std::move(query)),
       [callback = std::move(callback)](proto::ReadReply& reply) mutable {
         Result<RowSet> rows = take_rows(reply);
         callback(rows);
       },
-      connection_id);
+      connection_id, allows_mixed_versions);
 }
 
 }  // namespace tillerkv

@@ -5,7 +5,7 @@
 namespace tillerkv::client {
 namespace {
 
-constexpr std::size_t kNodeCount = 64;
+constexpr std::size_t kNodeCount = 128;
 
 void finish_round(OpeningWindow& window, Duration latency) {
   for (std::size_t count = window.get_size(kNodeCount); count > 0; --count) window.record_opening(latency, kNodeCount);

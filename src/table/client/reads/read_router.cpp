@@ -86,7 +86,8 @@ class ReadRouter::Implementation {
     maintenance_timer_->start(Duration::zero());
   }
 
-  void read_rows(proto::ReadRequest&& request, Callback&& callback, std::uint64_t connection_id = 0) {
+  void read_rows(proto::ReadRequest&& request, Callback&& callback, std::uint64_t connection_id,
+                 bool allows_mixed_versions) {
     const auto evict_read = [this](std::uint64_t /*connection_id*/, std::uint64_t id) {
       reject_read(std::move(remove_read(*find_read(id))->callback));
     };
@@ -96,7 +97,7 @@ class ReadRouter::Implementation {
     hedge_budget_.add_read();
     const Instant now = loop_.get_time();
     const Duration timeout = request.timeout_ms() ? std::chrono::milliseconds(request.timeout_ms()) : kDefaultTimeout;
-    start_read(std::move(request), std::move(callback), connection_id, now + timeout, now);
+    start_read(std::move(request), std::move(callback), connection_id, now + timeout, now, allows_mixed_versions);
   }
 
   void pin_version(Version version) {
@@ -115,6 +116,7 @@ class ReadRouter::Implementation {
     proto::Message message;
     Callback callback;
     std::uint64_t connection_id = 0;
+    bool allows_mixed_versions = false;
     Instant start_time;
     Instant deadline;
     Instant check_time;
@@ -135,7 +137,7 @@ class ReadRouter::Implementation {
   }
 
   void start_read(proto::ReadRequest&& request, Callback&& callback, std::uint64_t connection_id, Instant deadline,
-                  Instant now) {
+                  Instant now, bool allows_mixed_versions = false) {
     const std::uint64_t id = ++last_id_;
     Read& read = *(reads_[id] = std::make_unique<Read>());
     read.id = id;
@@ -143,6 +145,7 @@ class ReadRouter::Implementation {
     read.start_time = now;
     read.deadline = deadline;
     read.connection_id = connection_id;
+    read.allows_mixed_versions = allows_mixed_versions;
     budget_.add_request(connection_id, id, count_request_bytes(request));
     request.set_id(id);
     *read.message.mutable_read_request() = std::move(request);
@@ -181,7 +184,7 @@ class ReadRouter::Implementation {
   void split_read(std::unique_ptr<Read> read, const RouteTable& routes, Instant now) {
     proto::ReadRequest& request = *read->message.mutable_read_request();
     const Instant deadline = read->deadline;
-    if (request.version() == 0) {
+    if (request.version() == 0 && !read->allows_mixed_versions) {
       advance_known_point(request);
       if (request.known_point().version() == 0) return discover_version(std::move(read), now);
       request.set_version(request.known_point().version());
@@ -419,8 +422,9 @@ ReadRouter::ReadRouter(EventLoop& loop, const ReplicaDiscovery& directory, const
 
 ReadRouter::~ReadRouter() = default;
 
-void ReadRouter::read_rows(proto::ReadRequest request, Callback callback, std::uint64_t connection_id) {
-  implementation_->read_rows(std::move(request), std::move(callback), connection_id);
+void ReadRouter::read_rows(proto::ReadRequest request, Callback callback, std::uint64_t connection_id,
+                           bool allows_mixed_versions) {
+  implementation_->read_rows(std::move(request), std::move(callback), connection_id, allows_mixed_versions);
 }
 
 void ReadRouter::pin_version(Version version) { implementation_->pin_version(version); }

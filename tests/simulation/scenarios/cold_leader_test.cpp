@@ -1,0 +1,65 @@
+// A leader that has cached no client row, because its predecessor failed together with both standbys.
+#include "common/test_hooks.h"
+#include "tests/simulation/scenarios/owner_lease_fixture.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+class ColdLeaderTest : public OwnerLeaseFixture {
+ protected:
+  void open_sessions_and_fail_over(int session_count, Duration preload_delay) {
+    ClusterOptions options = get_default_options();
+    options.node_count = 4;
+    options.network_latency = {.minimum = 1ms, .maximum = 1200us};
+    options.node.leader.replay_tail_bytes = 1024;
+    options.node.leader.client_preload_delay = preload_delay;
+    start_cluster(options, /*has_workload=*/false);
+    for (SessionResult& result :
+         read_elements(start_claims(start_engine(get_follower()), make_client_ids(session_count)))) {
+      sessions.push_back(require_value(std::move(result.session)));
+    }
+    // These move the openings out of the log's replayed tail.
+    for (int index = 0; index < 50; ++index) expect_commit();
+    std::vector<Machine*> warm_nodes;
+    for (Machine& node : get_cluster().get_nodes()) {
+      if (count_cached_clients(node) > 0) warm_nodes.push_back(&node);
+    }
+    ASSERT_EQ(warm_nodes.size(), 3);
+    probe_counts.clear();
+    for (Machine* node : warm_nodes) get_cluster().kill_process(*node);
+    expect_commit();
+  }
+
+  std::uint64_t count_cached_clients(const Machine& node) {
+    return (*get_node_status(node).mutable_counters())["cached_clients"];
+  }
+
+  void TearDown() override {
+    sessions.clear();
+    OwnerLeaseFixture::TearDown();
+  }
+
+  std::vector<Session> sessions;
+};
+
+TEST_F(ColdLeaderTest, CacheMissesDoNotWaitForApplyLag) {
+  open_sessions_and_fail_over(/*session_count=*/200, /*preload_delay=*/1h);
+  for (Machine& table : get_cluster().get_tables()) table.row_faults.is_write_stalled = true;
+
+  for (const Session& session : sessions) ASSERT_TRUE(is_success(wait_for(start_increment(session))));
+
+  EXPECT_GE(probe_counts["client_cache_missed"], sessions.size());
+}
+
+TEST_F(ColdLeaderTest, PreloadNeedsFewRoundTrips) {
+  constexpr int kSessionCount = 16'000;
+  open_sessions_and_fail_over(kSessionCount, /*preload_delay=*/1s);
+  wait_until([] { return probe_counts["client_row_preloaded"] > 0; });
+
+  run_for(10ms);
+
+  EXPECT_GE(probe_counts["client_row_preloaded"], kSessionCount);
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
