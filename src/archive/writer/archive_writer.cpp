@@ -9,6 +9,7 @@
 namespace tillerkv {
 namespace {
 
+constexpr std::uint64_t kDefaultRetentionMs = std::uint64_t{30} * 86'400'000;
 // The running writer can take each number first.
 constexpr int kMaxClaimAttempts = 100;
 
@@ -61,6 +62,7 @@ Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity,
     update_.set_backup_id(identity.writer_id);
     update_.set_cluster_id(identity.cluster_id);
     update_.set_start_time_seconds(identity.start_time_seconds);
+    update_.mutable_state()->set_retention_ms(kDefaultRetentionMs);
     update_.mutable_state()->set_min_version(*version);
     update_.mutable_state()->set_log_after_version(*version);
     add_log_gap(*update_.mutable_state(), *version);
@@ -68,6 +70,8 @@ Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity,
   proto::ArchiveState& state = *update_.mutable_state();
   epoch_ = state.epoch() + 1;
   state.set_epoch(epoch_);
+  if (policy_.retention_ms != 0) state.set_retention_ms(policy_.retention_ms);
+  policy_.retention_ms = state.retention_ms();
   update_.set_instance_id(identity.instance_id);
   state.set_writer_id(identity.writer_id);
   return store_.append_update(update_);

@@ -44,6 +44,9 @@ class ArchiveWriter {
   Result<bool> merge_log();
   Result<bool> expire_files(std::uint64_t now_ms);
 
+  // Requires that the archive is open.
+  const ArchivePolicy& get_policy() const { return policy_; }
+
   template <typename Function>
   auto inspect_manifest(const Function& inspect) const {
     const std::lock_guard lock(mutex_);

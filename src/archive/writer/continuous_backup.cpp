@@ -32,11 +32,10 @@ std::vector<proto::ArchiveGap> list_open_gaps(const ArchiveManifest& manifest) {
 
 }  // namespace
 
-ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, const ArchivePolicy& policy,
-                                   TransferOptions options)
+ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, TransferOptions options)
     : source_(std::move(source)),
       writer_(writer),
-      policy_(policy),
+      policy_(writer.get_policy()),
       options_(std::move(options)),
       client_(source_.databases.front(), options_.request_timeout),
       receiver_(client_, writer) {
@@ -47,7 +46,7 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, c
   });
   start_task("write the log", kFlushInterval, [this] { return flush_log(); });
   start_task("copy missing rows", kPollInterval, [this] { return copy_gap_rows(); });
-  start_task("copy stale rows", choose_planning_interval(policy), [this] { return copy_stale_rows(); });
+  start_task("copy stale rows", choose_planning_interval(policy_), [this] { return copy_stale_rows(); });
   start_task("merge or remove files", kFlushInterval,
              [this, expiry_time = Instant(), may_have_orphans = true]() mutable -> Result<bool> {
                if (may_have_orphans) RETURN_IF_ERROR(writer_.remove_orphaned_files());

@@ -14,7 +14,7 @@ namespace tillerkv {
 // all. Destruction closes the databases of `source`, which interrupts their requests.
 class ContinuousBackup {
  public:
-  ContinuousBackup(BackupSource source, ArchiveWriter& writer, const ArchivePolicy& policy, TransferOptions options);
+  ContinuousBackup(BackupSource source, ArchiveWriter& writer, TransferOptions options);
   ~ContinuousBackup();
 
   // Fails once the tasks have stopped.

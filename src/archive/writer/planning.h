@@ -7,7 +7,8 @@
 namespace tillerkv {
 
 struct ArchivePolicy {
-  std::uint64_t retention_ms = std::uint64_t{30} * 86'400'000;
+  // 0 keeps the archive's period, so that a restart without the option removes nothing early.
+  std::uint64_t retention_ms = 0;
   // This many log files of one level are merged, or fewer that reach merged_log_bytes. The newest
   // unmerged_file_count stay small, because a standby reads them whole.
   std::size_t merge_file_count = 16;

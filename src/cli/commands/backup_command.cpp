@@ -21,7 +21,7 @@ struct BackupArguments {
   TransferArguments transfer;
   std::string location;
   bool is_continuous = false;
-  double retention_days = 30;
+  std::optional<double> retention_days;
   std::string metrics_address;
 };
 
@@ -65,18 +65,17 @@ Result<ExitCode> run_backup(const BackupArguments& arguments, bool is_json) {
   Result<std::shared_ptr<Target>> target = open_target(arguments.location);
   RETURN_IF_ERROR(target);
   if (!arguments.is_continuous) return run_one_time_backup(*target, arguments.transfer, is_json);
-  if (std::isnan(arguments.retention_days) || arguments.retention_days <= 0 ||
-      arguments.retention_days > kMaxRetentionDays) {
-    return make_error(ErrorCode::invalid_argument, "--retention-days {} must be above 0 and at most {}",
-                      arguments.retention_days, kMaxRetentionDays);
+  const double days = arguments.retention_days.value_or(0);
+  if (arguments.retention_days && (std::isnan(days) || days <= 0 || days > kMaxRetentionDays)) {
+    return make_error(ErrorCode::invalid_argument, "--retention-days {} must be above 0 and at most {}", days,
+                      kMaxRetentionDays);
   }
-  return run_continuous_backup(
-      **target,
-      {.policy = {.retention_ms = static_cast<std::uint64_t>(arguments.retention_days * 24h / 1ms)},
-       .metrics_address = arguments.metrics_address,
-       .transfer = get_transfer_options(arguments.transfer),
-       .connect_source = std::bind_front(connect_source, arguments.transfer)},
-      is_json);
+  return run_continuous_backup(**target,
+                               {.policy = {.retention_ms = static_cast<std::uint64_t>(std::ceil(days * 24h / 1ms))},
+                                .metrics_address = arguments.metrics_address,
+                                .transfer = get_transfer_options(arguments.transfer),
+                                .connect_source = std::bind_front(connect_source, arguments.transfer)},
+                               is_json);
 }
 
 }  // namespace
@@ -93,7 +92,7 @@ void add_backup_command(CLI::App& app) {
       command.add_flag("--continuous", arguments->is_continuous, "Start or resume an archive, and run until stopped");
   command
       .add_option("--retention-days", arguments->retention_days,
-                  "Remove older versions from the archive; may be a fraction")
+                  "Remove older versions; by default the archive's previous value, or 30")
       ->needs(continuous);
   command
       .add_option("--metrics-listen", arguments->metrics_address,

@@ -91,7 +91,7 @@ class ArchiveCommand {
     ArchiveWriter writer(target_, arguments_.policy);
     RETURN_IF_ERROR(open_archive(writer, *source));
     const std::uint64_t start_time_ms = get_unix_time_ms();
-    const ContinuousBackup backup(*source, writer, arguments_.policy, arguments_.transfer);
+    const ContinuousBackup backup(*source, writer, arguments_.transfer);
     while (!wait_for_termination_signal(kPollInterval)) {
       RETURN_IF_ERROR(backup.get_result());
       update_status(writer);

@@ -78,8 +78,10 @@ Result<ExitCode> print_history(const HistoryArguments& arguments, bool is_json) 
                                         std::min(*until_version, interval.last_version),
                                         OutsideMutations::keys_and_values, std::bind_front(print_commit, is_json)));
   }
-  print_diagnostic(
-      fmt::format("read {} of the archive's {} bytes", reader.get_fetched_bytes(), reader.get_stored_bytes()));
+  print_diagnostic(fmt::format("read {} of the archive's {} bytes; its log spans versions {} to {}",
+                               reader.get_fetched_bytes(), reader.get_stored_bytes(),
+                               summary.log_intervals.front().after_version + 1,
+                               summary.log_intervals.back().last_version));
   return ExitCode::success;
 }
 

@@ -98,9 +98,19 @@ TEST_F(ArchiveTest, WriterClockThatIsAheadExpiresNothing) {
   archive_writes(3);
   ASSERT_TRUE(copy_range(get_whole_key_space(), version));
   archive_writes(3);
-  EXPECT_FALSE(writer->expire_files(time_ms + 10 * policy.retention_ms).value());
+  EXPECT_FALSE(writer->expire_files(time_ms + 10 * writer->get_policy().retention_ms).value());
   archive_writes(1);
   EXPECT_EQ(open_reader()->get_summary().intervals.at(0).min_version, 1);
+}
+
+TEST_F(ArchiveTest, WriterWithoutRetentionPeriodKeepsThatOfTheArchive) {
+  ASSERT_TRUE(open_writer());
+  EXPECT_EQ(std::chrono::milliseconds(writer->get_policy().retention_ms), std::chrono::days(30));
+  for (const std::uint64_t retention_ms : {5000, 0}) {
+    policy.retention_ms = retention_ms;
+    ASSERT_TRUE(open_writer());
+    EXPECT_EQ(writer->get_policy().retention_ms, 5000);
+  }
 }
 
 TEST_F(ArchiveTest, DetectsEveryDamagedByteOfAFile) {
