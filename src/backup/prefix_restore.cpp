@@ -1,6 +1,7 @@
 #include "backup/prefix_restore.h"
 
-#include "backup/backup.h"
+#include <ranges>
+
 #include "client/raw_client.h"
 #include "common/bytes.h"
 #include "common/keys.h"
@@ -10,18 +11,6 @@ namespace tillerkv {
 namespace {
 
 constexpr std::size_t kSummaryKeyCount = 10;
-
-Result<void> read_backup_rows(const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                              const std::string& prefix, const BackupDirectory::RowVisitor& visit_row) {
-  const KeyRange range = get_prefix_range(prefix);
-  for (const proto::BackupFile& file : manifest.files()) {
-    if (file.begin() >= range.end || file.end() <= range.begin) continue;
-    RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) {
-      return key.starts_with(prefix) ? visit_row(key, value) : Result<void>();
-    }));
-  }
-  return {};
-}
 
 // Merges the cluster's rows with those of the backup, which it receives in key order.
 class Planner {
@@ -44,8 +33,6 @@ class Planner {
       live_rows_ = rows;
     }
     add_key(*summary, key);
-    ++plan_.totals.row_count;
-    plan_.totals.byte_count += key.size() + value.size();
     return {};
   }
 
@@ -94,49 +81,91 @@ class Planner {
 };
 
 // Restored keys and values can contain versions of the backup's cluster, which this one must not assign again.
-Result<void> advance_version(const client::RawClient& client, const proto::BackupManifest& manifest) {
+Result<void> advance_version(const client::RawClient& client, std::uint64_t backup_id, Version backup_version) {
   const Result<Version> version = client.confirm_version().wait();
   RETURN_IF_ERROR(version);
   // The cluster's own backups may be above the limit of the request.
-  if (*version >= manifest.version()) return {};
+  if (*version >= backup_version) return {};
   RETURN_IF_ERROR(
-      client.send_commit(create_restore_request(proto::AdminRequest::Restore::ADVANCE_VERSION, manifest)).wait());
+      client
+          .send_commit(create_restore_request(proto::AdminRequest::Restore::ADVANCE_VERSION, backup_id, backup_version))
+          .wait());
   return {};
 }
 
 }  // namespace
 
 Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const std::string& prefix,
-                                              const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                                              const ArchiveReader& archive, Version backup_version,
                                               const TransferOptions& options) {
   if (prefix.empty() || prefix >= kSystemKeyBegin || prefix.size() > kMaxKeyBytes) {
     return make_error(ErrorCode::invalid_argument, "prefix {} must have 1 to {} bytes and not start with byte 0xff",
                       quote_key(prefix), kMaxKeyBytes);
   }
-  if (const std::optional<KeyRange> lost_range = find_lost_range(manifest, get_prefix_range(prefix))) {
+  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(get_prefix_range(prefix), backup_version);
+  RETURN_IF_ERROR(partitions);
+  if (const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions); !lost_ranges.empty()) {
     return make_error(ErrorCode::invalid_argument,
-                      "prefix {} overlaps {}, which was lost before this backup; use an earlier backup",
-                      quote_key(prefix), quote_range(*lost_range));
+                      "prefix {} overlaps {}, which was lost before this backup; use an earlier backup or version",
+                      quote_key(prefix), quote_range(lost_ranges.front()));
   }
   Result<std::vector<KeyRange>> readable_ranges =
       list_readable_ranges(client::RawClient(database, options.request_timeout), get_prefix_range(prefix)).wait();
   RETURN_IF_ERROR(readable_ranges);
   Planner planner(database, prefix, *readable_ranges, options);
-  RETURN_IF_ERROR(read_backup_rows(directory, manifest, prefix, std::bind_front(&Planner::add_backup_row, &planner)));
-  return planner.finish_plan();
+  const RangeReader compare_range = [&](const KeyRange& range, const ArchiveReader::RowVisitor& visit_row) {
+    return archive.read_rows(range, backup_version, [&](std::string_view key, std::string_view value) -> Result<void> {
+      RETURN_IF_ERROR(planner.add_backup_row(key, value));
+      return visit_row(key, value);
+    });
+  };
+  Result<RowLayout> layout = scan_partitions(compare_range, *partitions, {.thread_count = 1});
+  RETURN_IF_ERROR(layout);
+  Result<PrefixRestorePlan> plan = planner.finish_plan();
+  RETURN_IF_ERROR(plan);
+  plan->backup_version = plan->crossing_commits.last_version = backup_version;
+  plan->layout = std::move(*layout);
+  RETURN_IF_ERROR(find_crossing_commits({database, options.request_timeout}, archive, get_prefix_range(prefix),
+                                        plan->crossing_commits));
+  return plan;
 }
 
-Result<RestoreResult> restore_prefix(const Database& database, const PrefixRestorePlan& plan,
-                                     const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                                     const TransferOptions& options) {
-  RETURN_IF_ERROR(advance_version(client::RawClient(database, options.request_timeout), manifest));
+Result<void> check_crossing_commits(const PrefixRestorePlan& plan) {
+  const CrossingCommits& commits = plan.crossing_commits;
+  if (!plan.has_changes() || commits.is_known_empty()) return {};
+  std::string cause = commits.uncertainty + ", so a later commit may also have written";
+  if (commits.commit_count > 0) {
+    cause = fmt::format("{} later commit(s), at version(s)", commits.commit_count);
+    for (const CrossingCommit& commit : commits.first_commits | std::views::take(kSummaryKeyCount)) {
+      cause += fmt::format(" {},", commit.version);
+    }
+    cause += commits.commit_count > kSummaryKeyCount ? " ..., also wrote" : " also wrote";
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "restoring prefix {} can duplicate or destroy an item: {} outside the prefix, as a trade does, and "
+                    "only the writes inside would be undone. Nothing was changed; to accept that, add --force",
+                    quote_key(plan.prefix), cause);
+}
+
+Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan& plan, const ArchiveReader& archive,
+                                     bool is_forced, const TransferOptions& options) {
+  const client::RawClient client(database, options.request_timeout);
+  const std::uint64_t backup_id = archive.get_summary().backup_id;
+  RETURN_IF_ERROR(advance_version(client, backup_id, plan.backup_version));
   const KeyRange range = get_prefix_range(plan.prefix);
+  const auto check_reservation = [&] -> Result<void> {
+    RETURN_IF_ERROR(find_crossing_commits(client, archive, range, plan.crossing_commits));
+    return is_forced ? Result<void>() : check_crossing_commits(plan);
+  };
+  const ImportPlan import{.job_name = derive_job_name("restore", range),
+                          .replaces_rows = true,
+                          .fingerprint = backup_id ^ plan.backup_version};
   Result<Version> version = plan.has_changes()
-                                ? import_backup_range(database, range, directory, manifest, options)
-                                : client::RawClient(database, options.request_timeout).confirm_version().wait();
+                                ? import_rows(database, import, create_range_reader(archive, plan.backup_version),
+                                              plan.layout, options, check_reservation)
+                                : client.confirm_version().wait();
   RETURN_IF_ERROR(version);
-  return plan.has_changes() ? RestoreResult{plan.totals, *version, /*transaction_count=*/1}
-                            : RestoreResult{.version = *version};
+  return RestoreResult{plan.backup_version, plan.has_changes() ? plan.layout.sum_totals() : TransferTotals(), *version};
 }
 
 }  // namespace tillerkv

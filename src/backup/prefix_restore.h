@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/crossing_commits.h"
 #include "backup/restore.h"
 
 namespace tillerkv {
@@ -16,11 +17,13 @@ struct KeySummary {
 // The difference between the backup and the cluster. Concurrent commits can outdate it.
 struct PrefixRestorePlan {
   std::string prefix;
+  Version backup_version = 0;
   KeySummary overwritten;
   KeySummary deleted;
   KeySummary created;
   KeySummary unchanged;
-  TransferTotals totals;  // Of the backup's rows.
+  RowLayout layout;                  // Of the backup's rows.
+  CrossingCommits crossing_commits;  // After backup_version.
   bool has_lost_range = false;
 
   // Otherwise nothing is written, because a write could undo a concurrent trade.
@@ -29,14 +32,17 @@ struct PrefixRestorePlan {
   }
 };
 
-// Checks the files that overlap `prefix`, and reads the cluster's rows. Changes nothing.
+// Checks the backup's rows with `prefix`, and reads the cluster's rows and later commits. Changes nothing.
 Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const std::string& prefix,
-                                              const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                                              const ArchiveReader& archive, Version backup_version,
                                               const TransferOptions& options);
 
-// Moves the cluster's version above the backup's, then replaces the rows in one commit.
-Result<RestoreResult> restore_prefix(const Database& database, const PrefixRestorePlan& plan,
-                                     const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                                     const TransferOptions& options);
+// Fails if the plan changes rows, and may undo a part of a commit.
+Result<void> check_crossing_commits(const PrefixRestorePlan& plan);
+
+// Moves the cluster's version above the backup's, then replaces the rows in one commit. It first extends
+// plan.crossing_commits through the reservation of the prefix, and repeats check_crossing_commits unless `is_forced`.
+Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan& plan, const ArchiveReader& archive,
+                                     bool is_forced, const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -1,40 +1,37 @@
-// Each function checks all the files that it needs before it writes anything.
+// Loads a backup into an empty cluster. See docs/restore.md.
 #pragma once
 
-#include "backup/backup_directory.h"
+#include "backup/row_import.h"
 #include "client.pb.h"
-#include "import/import.h"
-#include "tillerkv/database.h"
+#include "common/restore_state.h"
 
 namespace tillerkv {
 
 struct RestoreResult {
+  Version backup_version = 0;  // The rows are those of the backup's cluster at this version.
   TransferTotals totals;
-  Version version = 0;                  // From which the cluster holds the rows; 0 until the last part ends.
-  std::uint64_t transaction_count = 0;  // Of a prefix restore.
+  Version version = 0;  // From which the cluster holds the rows; 0 until the last part ends.
 };
 
-// One of several processes that restore one backup. It takes every file whose index modulo `count` is `index`.
-struct RestorePart {
-  std::uint32_t index = 0;
-  std::uint32_t count = 1;
+struct ClusterRestoreOptions {
+  // By default that of the cluster's incomplete restore, or else the newest. It is rounded down to the end of a batch.
+  std::optional<Version> version;
+  RestorePart part;
+  bool is_standby = false;  // The cluster then refuses commits until its promotion.
 };
 
-proto::CommitRequest create_restore_request(proto::AdminRequest::Restore::Step step,
-                                            const proto::BackupManifest& manifest);
+// Fails if no version is restorable.
+Result<Version> find_newest_version(const ArchiveSummary& summary);
 
-Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                           const TransferOptions& options);
+proto::CommitRequest create_restore_request(proto::AdminRequest::Restore::Step step, std::uint64_t backup_id = 0,
+                                            Version backup_version = 0);
+// Needs the admin role.
+Result<RestoreState> read_restore_state(const client::RawClient& client);
 
-// Replaces the rows of `range` by those of the backup, in one import. Returns ImportResult::version.
-Result<Version> import_backup_range(const Database& database, const KeyRange& range, const BackupDirectory& directory,
-                                    const proto::BackupManifest& manifest, const TransferOptions& options,
-                                    const RestorePart& part = {});
-
-// Loads the backup into a cluster that is empty, or holds an incomplete restore of the same backup. The cluster refuses
-// reads and commits from before the first row until after the last. Needs the admin role.
-Result<RestoreResult> restore_cluster(const Database& database, const BackupDirectory& directory,
-                                      const proto::BackupManifest& manifest, const TransferOptions& options,
-                                      const RestorePart& part);
+// Loads the backup into a cluster that is empty, or holds an incomplete restore of the same backup. It checks the rows
+// before it writes anything. The cluster refuses reads and commits from before the first row until after the last.
+// Needs the admin role.
+Result<RestoreResult> restore_cluster(const Database& database, const ArchiveReader& archive,
+                                      const ClusterRestoreOptions& restore, const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
                                  add_upgrade_command,
                                  add_backup_command,
                                  add_restore_command,
+                                 add_promote_command,
                                  add_history_command,
                                  add_import_command,
                                  add_chaos_command,

@@ -1,10 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "common/result.h"
 
 namespace tillerkv {
+
+// Holds a proto::StandbyCursor.
+inline constexpr std::string_view kStandbyCursorKey = "\xff/r/cursor";
+// The bounds of RestoreState::skipped_count. The minimum is two years of 60,000 commits/s. The maximum keeps versions
+// below 2^53, where JSON numbers are exact, through 128 successive restores.
+inline constexpr std::uint64_t kMinSkippedCount = std::uint64_t{1} << 42;
+inline constexpr std::uint64_t kMaxSkippedCount = std::uint64_t{1} << 46;
 
 // The progress of `tillerkv restore` into an empty cluster.
 struct RestoreState {
@@ -13,11 +21,20 @@ struct RestoreState {
   bool is_complete = false;
   Version first_version = 0;                 // Once complete: the versions below it hold only a part of the backup.
   std::uint64_t session_sequence_floor = 0;  // Once complete: new sessions start above this sequence.
+  std::uint64_t skipped_count = 0;     // Versions and owner lease IDs continue this far above those in the backup.
+  std::uint64_t generation_floor = 0;  // Once complete: new sessions get a generation above this.
+  bool is_standby = false;             // Once complete: the cluster follows the archive until it is promoted.
 
   bool is_in_progress() const { return backup_id != 0 && !is_complete; }
   bool is_partial_at(Version version) const { return is_in_progress() || version < first_version; }
-  // The refusal of every read and commit while is_in_progress().
+  // Validations are refused too, so a standby cluster serves only stale snapshots.
+  bool refuses_commits() const { return is_in_progress() || is_standby; }
+  // The refusal of every commit while refuses_commits(), and of every read while is_in_progress().
   Error make_refusal() const {
+    if (is_standby) {
+      return format_error(ErrorCode::unavailable,
+                          "this is a standby cluster, which serves only stale snapshots until `tillerkv promote`");
+    }
     return format_error(ErrorCode::unavailable,
                         "the restore of backup {:016x} is incomplete; if it is not running, repeat `tillerkv restore`",
                         backup_id);

@@ -79,6 +79,12 @@ Result<ImportResult> import_part(const Database& database, const ImportPlan& pla
 
 Result<proto::ImportJob> abort_import(const Database& database, const std::string& job_name, const KeyRange& range,
                                       Duration timeout) {
+  if (range == KeyRange()) {
+    const Result<proto::ImportReply> imports = query_imports({database, timeout}, job_name).wait();
+    RETURN_IF_ERROR(imports);
+    return imports->has_job() ? abort_import(database, job_name, get_job_range(imports->job()), timeout)
+                              : imports->job();
+  }
   PartImporter importer(database, {.job_name = job_name, .range = range}, timeout);
   Result<proto::ImportJob> job = importer.abort_job("an operator has ended it with --abort").wait();
   std::ignore = importer.close_importer().wait();

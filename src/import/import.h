@@ -28,7 +28,7 @@ std::string derive_job_name(std::string_view command, const KeyRange& range);
 Result<ImportResult> import_part(const Database& database, const ImportPlan& plan, const ImportSource& source,
                                  const TransferOptions& options);
 
-// Returns the result of PartImporter::abort_job.
+// Returns the result of PartImporter::abort_job. An empty `range` stands for that of the job.
 Result<proto::ImportJob> abort_import(const Database& database, const std::string& job_name, const KeyRange& range,
                                       Duration timeout);
 

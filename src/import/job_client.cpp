@@ -25,14 +25,21 @@ Future<void> wait_for_all(std::vector<Future<void>> futures) {
   co_return first_result;
 }
 
-Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, KeyRange range) {
+Future<proto::ImportReply> query_imports(client::RawClient client, std::string job_name) {
   proto::CommitRequest query;
   query.set_kind(proto::CommitRequest::ADMIN);
   query.mutable_admin()->mutable_import_step()->set_step(proto::ImportRequest::QUERY);
+  query.mutable_admin()->mutable_import_step()->mutable_job()->set_name(std::move(job_name));
   Result<proto::CommitReply> reply = co_await client.send_commit(std::move(query));
   CO_RETURN_IF_ERROR(reply);
+  co_return std::move(*reply->mutable_import_state());
+}
+
+Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, KeyRange range) {
+  Result<proto::ImportReply> state = co_await query_imports(std::move(client));
+  CO_RETURN_IF_ERROR(state);
   std::vector<KeyRange> ranges = {range};
-  for (const proto::KeyRange& lost : reply->import_state().lost_ranges()) {
+  for (const proto::KeyRange& lost : state->lost_ranges()) {
     if (lost.end() <= range.begin || lost.begin() >= range.end) continue;
     ranges.back().end = lost.begin();
     ranges.push_back({lost.end(), range.end});
@@ -41,8 +48,13 @@ Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, Key
   co_return ranges;
 }
 
-JobClient::JobClient(const Database& database, proto::ImportJob job, Duration timeout)
-    : client_(database, timeout), core_(client_.get_core()), job_(std::move(job)), timeout_(timeout) {}
+JobClient::JobClient(const Database& database, proto::ImportJob job, Duration timeout,
+                     std::optional<proto::CursorCondition> cursor_condition)
+    : client_(database, timeout),
+      core_(client_.get_core()),
+      job_(std::move(job)),
+      timeout_(timeout),
+      cursor_condition_(std::move(cursor_condition)) {}
 
 void JobClient::post_task(const std::function<void(const Result<void>&)>& task) {
   if (!core_->post_task([task] { task({}); })) task(std::unexpected(core_->get_closed_error()));
@@ -67,6 +79,7 @@ Future<void> JobClient::send_step(proto::ImportRequest::Step step, proto::Import
   proto::CommitRequest commit;
   commit.set_kind(proto::CommitRequest::ADMIN);
   *commit.mutable_admin()->mutable_import_step() = std::move(request);
+  if (cursor_condition_) *commit.mutable_admin()->mutable_cursor_condition() = *cursor_condition_;
   Result<proto::CommitReply> reply = co_await client_.send_commit(std::move(commit));
   CO_RETURN_IF_ERROR(reply);
   if (reply->known_point().index() >= state_index_) {

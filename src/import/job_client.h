@@ -25,6 +25,9 @@ class ClientCore;
 // Yields the first error, once all `futures` have completed.
 Future<void> wait_for_all(std::vector<Future<void>> futures);
 
+// Yields the cluster's lost ranges, and the newest job named `job_name` if there is one.
+Future<proto::ImportReply> query_imports(client::RawClient client, std::string job_name = "");
+
 // Yields the ascending parts of `range` that are not lost.
 Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, KeyRange range);
 
@@ -33,7 +36,8 @@ Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, Key
 class JobClient {
  public:
   // `job` has the name, the range and the part count. `timeout` bounds each wait without progress.
-  JobClient(const Database& database, proto::ImportJob job, Duration timeout);
+  JobClient(const Database& database, proto::ImportJob job, Duration timeout,
+            std::optional<proto::CursorCondition> cursor_condition = std::nullopt);
 
   // These two are callable from any thread. After close_client, every request fails, and any thread may destroy this.
   template <typename T>
@@ -82,6 +86,7 @@ class JobClient {
   std::shared_ptr<client::ClientCore> core_;
   proto::ImportJob job_;
   Duration timeout_;
+  std::optional<proto::CursorCondition> cursor_condition_;
   std::uint64_t job_id_ = 0;
   std::shared_ptr<const proto::ImportReply> state_ = std::make_shared<proto::ImportReply>();
   std::uint64_t state_index_ = 0;  // Of the commit point that came with it.

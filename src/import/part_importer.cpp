@@ -50,7 +50,7 @@ std::vector<std::string> list_servers(const proto::ImportReply& state, std::stri
 }  // namespace
 
 PartImporter::PartImporter(const Database& database, ImportPlan plan, Duration timeout)
-    : plan_(std::move(plan)), client_(database, describe_job(plan_), timeout) {}
+    : plan_(std::move(plan)), client_(database, describe_job(plan_), timeout, plan_.cursor_condition) {}
 
 PartImporter::Status PartImporter::get_status() const {
   const proto::ImportJob& job = client_.get_state()->job();
@@ -105,14 +105,17 @@ Future<void> PartImporter::reserve_range() {
 
 // Fails with invalid_argument if it finds a row.
 Future<void> PartImporter::check_range_is_empty() {
-  // A full restore has found the cluster empty, and has made it refuse all reads and commits since.
+  // A full restore has found the cluster empty, and has made it refuse all reads and commits since. Other imports of
+  // system rows are placed like it.
   if (plan_.range.end > kSystemKeyBegin) {
     if (client_.get_state()->job().state() != proto::ImportJob::PUBLISHED) co_return {};
     co_return make_error(ErrorCode::invalid_argument, "the cluster is not empty: it holds the rows of a backup");
   }
   Result<std::vector<KeyRange>> ranges = co_await list_readable_ranges(client_.get_raw_client(), plan_.range);
   CO_RETURN_IF_ERROR(ranges);
-  Result<Version> version = co_await client_.get_raw_client().confirm_version();
+  // A standby cluster confirms no version.
+  Result<Version> version = plan_.cursor_condition.value_or(proto::CursorCondition()).read_version();
+  if (!plan_.cursor_condition) version = co_await client_.get_raw_client().confirm_version();
   CO_RETURN_IF_ERROR(version);
   for (KeyRange& range : *ranges) {
     while (range.begin < range.end) {

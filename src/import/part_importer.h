@@ -20,7 +20,8 @@ struct ImportPlan {
   std::string last_key;
   // Ascending keys that divide sampled_bytes evenly. They may describe the whole job instead of the part.
   std::vector<std::string> sample_keys;
-  std::uint64_t sampled_bytes = 0;  // 0 only if there is no row.
+  std::uint64_t sampled_bytes = 0;                         // 0 only if there is no row.
+  std::optional<proto::CursorCondition> cursor_condition;  // Of every step, in a standby cluster.
 };
 
 // The steps of one part of an import. They are callable from any thread, and read no file and no clock of their own.

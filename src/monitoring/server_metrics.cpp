@@ -44,6 +44,8 @@ void add_topology_metrics(const proto::Topology& topology, MetricWriter& writer)
                    std::ranges::count_if(topology.shards(), &proto::Shard::incoming_size));
   writer.add_value("cluster_restore_incomplete", "1 while a restore is running or interrupted.",
                    decode_restore_state(topology.restore()).is_in_progress());
+  writer.add_value("cluster_standby", "1 while the cluster follows an archive, until its promotion.",
+                   topology.restore().is_standby());
 }
 
 }  // namespace

@@ -104,7 +104,7 @@ void ClientService::handle_commit(ChannelId id, Channel& channel, proto::Message
   Result<void> validation = validate_commit_header(message.encoded_commit(), channel.get_peer_role());
   // The leader would refuse it too, but the client would then not know that the commit cannot take effect.
   if (const RestoreState restore = administration_.get_restore_state();
-      restore.is_in_progress() && header.kind != proto::CommitRequest::ADMIN) {
+      restore.refuses_commits() && header.kind != proto::CommitRequest::ADMIN) {
     validation = std::unexpected(restore.make_refusal());
   }
   if (validation) return forwarder_.submit_request(channels_, id, std::move(message));

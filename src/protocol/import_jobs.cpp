@@ -15,7 +15,7 @@ constexpr std::size_t kNameFieldBytes = 17;  // 16 hexadecimal digits and a sepa
 constexpr std::size_t kMaxRequestBytes = 2 * kMaxImportSampleBytes;
 
 Result<void> validate_job(const proto::ImportJob& job) {
-  if (job.begin() >= job.end() || job.end() > kKeySpaceEnd || job.begin() >= kSystemKeyBegin ||
+  if (job.begin() >= job.end() || job.end() > kKeySpaceEnd ||
       std::max(job.begin().size(), job.end().size()) > kMaxKeyBytes + 1) {
     return make_error(ErrorCode::invalid_argument, "the import range {} is invalid", quote_range(get_job_range(job)));
   }

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "common/keys.h"
+#include "common/restore_state.h"
 #include "protocol/import_jobs.h"
 #include "protocol/ownership_rows.h"
 #include "protocol/read_groups.h"
@@ -12,7 +13,7 @@
 namespace tillerkv {
 namespace {
 
-// Of an ADMIN request, without the step of an import.
+// Of an ADMIN request, without the step of an import and the mutations of a replay.
 constexpr std::size_t kMaxAdminRequestBytes = 16'384;
 
 Result<void> validate_size(std::string_view name, std::size_t size, std::size_t limit) {
@@ -115,10 +116,24 @@ Result<void> validate_sequences(const proto::CommitRequest& request) {
   return {};
 }
 
+Result<void> validate_archived_mutation(const Mutation& mutation) {
+  if (mutation.key < kSystemKeyBegin && mutation.type != MutationType::set_versionstamped_key) {
+    return validate_mutation(mutation);
+  }
+  if (is_atomic(mutation.type) || mutation.type == MutationType::set_versionstamped_key) {
+    return make_error(ErrorCode::invalid_argument, "no log holds mutation type {} for the key {}",
+                      static_cast<int>(mutation.type), quote_key(mutation.key));
+  }
+  RETURN_IF_ERROR(validate_restored_row(mutation.key, mutation.operand));
+  return mutation.type == MutationType::clear_range ? validate_range_below(mutation.key, mutation.operand, kKeySpaceEnd)
+                                                    : Result<void>();
+}
+
 Result<void> validate_restore(const proto::CommitRequest& request) {
   const proto::AdminRequest::Restore& restore = request.admin().restore();
   const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
-  if (!proto::AdminRequest::Restore::Step_IsValid(restore.step()) || restore.backup_id() == 0 ||
+  if (!proto::AdminRequest::Restore::Step_IsValid(restore.step()) ||
+      (restore.backup_id() == 0 && restore.step() <= proto::AdminRequest::Restore::ADVANCE_VERSION) ||
       restore.backup_version() > (is_prefix_restore ? kMaxRestoredVersion : kMaxBackupVersion)) {
     return make_error(ErrorCode::invalid_argument, "restore step {}, backup_id {} or backup_version {} is invalid",
                       static_cast<int>(restore.step()), restore.backup_id(), restore.backup_version());
@@ -127,7 +142,15 @@ Result<void> validate_restore(const proto::CommitRequest& request) {
     return make_error(ErrorCode::invalid_argument, "session_sequence_floor {} is not below {}",
                       restore.session_sequence_floor(), kMaxSessionSequence);
   }
-  return {};
+  if (restore.skipped_count() > kMaxSkippedCount || restore.cursor().version() > kMaxBackupVersion) {
+    return make_error(ErrorCode::invalid_argument, "skipped_count {} or the cursor's version {} is invalid",
+                      restore.skipped_count(), restore.cursor().version());
+  }
+  Result<void> result;
+  const bool is_well_formed = visit_mutations(request.mutations(), [&](const Mutation& mutation) {
+    if (result) result = validate_archived_mutation(mutation);
+  });
+  return is_well_formed ? result : make_error(ErrorCode::protocol_error, "mutations are malformed");
 }
 
 }  // namespace
@@ -228,6 +251,7 @@ Result<void> validate_read_request(const proto::ReadRequest& request, Role role)
 
 Role get_required_role(const proto::CommitRequest& request) {
   if (request.kind() == proto::CommitRequest::ADMIN) {
+    if (request.admin().has_cursor_condition()) return Role::admin;
     if (request.admin().has_import_step()) return get_required_role(request.admin().import_step().job());
     const proto::AdminRequest::Restore& restore = request.admin().restore();
     const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
@@ -257,7 +281,9 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
   RETURN_IF_ERROR(validate_ownership_request(request));
   if (request.kind() == Request::ADMIN) {
     if (request.admin().has_import_step()) RETURN_IF_ERROR(validate_import_request(request.admin().import_step()));
-    const std::size_t step_bytes = request.admin().import_step().ByteSizeLong();
+    const bool is_replay = request.admin().restore().step() == proto::AdminRequest::Restore::REPLAY;
+    const std::size_t step_bytes =
+        is_replay ? request.mutations().size() : request.admin().import_step().ByteSizeLong();
     RETURN_IF_ERROR(validate_size("admin request",
                                   request.admin().ByteSizeLong() + request.client_id().size() + request.reads().size() +
                                       request.read_groups().size() + request.mutations().size() - step_bytes,

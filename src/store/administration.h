@@ -43,7 +43,7 @@ class Administration {
 
   // With a FencedLog, the newest state in the log. Otherwise a committed one. It is called for each request.
   virtual RestoreState get_restore_state() const = 0;
-  // The store sets `first_version` of a complete state to the committed version.
+  // The store sets `first_version` of a complete state to the committed version, unless it is set.
   virtual Result<void> append_restore_state(const RestoreState& state) = 0;
   // The ranges that the next batch must not write, by the newest state in the log. Requires a FencedLog. It is called
   // for each batch.

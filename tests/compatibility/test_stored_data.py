@@ -50,13 +50,13 @@ def check_outcomes(db, phase):
         commit_increment(db, client_id, phase["aborted_sequence"])
 
 
-def check_cluster(cluster, expected):
+def check_cluster(cluster, expected, is_restored=False):
     with tillerkv.connect(cluster.addresses) as db:
         check_rows(db, expected)
         for phase in expected["phases"]:
             check_outcomes(db, phase)
             session = db.open_session(phase["session_id"].encode())
-            assert session.generation == phase["generation"] + 1
+            assert session.generation > 2**40 if is_restored else session.generation == phase["generation"] + 1
             assert session.last_committed_sequence == phase["last_committed_sequence"]
             session.run(lambda transaction: transaction.clear(b"absent"))
         check_rows(db, expected)
@@ -118,4 +118,4 @@ def test_backup_restores(expected, tmp_path):
     (tmp_path / "target").mkdir()
     with open_cluster(tmp_path / "target", find_base_port()) as cluster:
         subprocess.run(cluster.build_command("restore", tmp_path / "backup"), check=True, timeout=120)
-        check_cluster(cluster, expected)
+        check_cluster(cluster, expected, is_restored=True)

@@ -58,7 +58,7 @@ proto::ImportRequest consume_step(FuzzedDataProvider& input, const proto::Topolo
   request.mutable_part()->set_end(consume_key(input));
   while (input.ConsumeBool()) append_string(*request.mutable_sample_keys(), consume_key(input));
   request.set_sampled_bytes(consume_number(input));
-  const proto::ImportReply state = describe_import(topology, request);
+  const proto::ImportReply state = describe_import({.topology = std::make_shared<proto::Topology>(topology)}, request);
   request.set_layout_hash(state.layout_hash());
   request.set_shard_totals(input.ConsumeBool() ? consume_key(input)
                                                : encode_shard_totals(std::vector<RowTotals>(state.shards_size())));

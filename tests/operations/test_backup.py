@@ -134,7 +134,7 @@ def test_restore_preserves_rows_outcomes_and_sessions(backup, start_cluster, has
         with pytest.raises(tillerkv.AbortedError, match="has a session"):
             commit_increment(db, b"actor", 1)
         session = db.open_session(b"actor")
-        assert session.generation == backup.session_generation + 1
+        assert session.generation > backup.session_generation + 2**40
         assert session.last_committed_sequence == backup.last_session_sequence
     assert "not empty" in require_failure(target, "restore", backup.directory)
 

@@ -30,6 +30,7 @@ void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_history_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_promote_command(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_chaos_command(CLI::App& app);
 

@@ -1,139 +1,285 @@
-#include <unistd.h>
+#include <fmt/chrono.h>
 
-#include <iostream>
+#include <thread>
 
-#include "backup/backup.h"
-#include "backup/prefix_restore.h"
+#include "archive/manifest.h"
+#include "archive/timestamps.h"
+#include "backup/archive_follower.h"
+#include "backup/lost_shard_restore.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/transfer_options.h"
-#include "common/keys.h"
+#include "cli/restore/prefix_preview.h"
+#include "cli/support/local_path.h"
+#include "cli/support/text.h"
 
 namespace tillerkv::cli {
 namespace {
 
+constexpr Duration kArchivePollInterval = 200ms;
+
 struct RestoreArguments {
   TransferArguments transfer;
+  std::string location;
+  std::optional<Version> version;
+  std::optional<std::string> time;
   std::string prefix;
   const CLI::Option* prefix_option = nullptr;
   bool is_verification = false;
+  bool restores_lost_shards = false;
+  bool follows_archive = false;
   bool is_confirmed = false;
   bool is_forced = false;
   bool is_abort = false;
   RestorePart part;
 };
 
-std::string describe_plan(const PrefixRestorePlan& plan) {
-  const bool has_backup_rows = plan.overwritten.key_count + plan.created.key_count + plan.unchanged.key_count > 0;
-  return fmt::format(
-      "{}restoring prefix {} overwrites {}, deletes {} and creates {} key(s), and leaves {} unchanged, in {} "
-      "transaction(s)",
-      has_backup_rows ? "" : "the backup has no key with this prefix: ", quote_key(plan.prefix),
-      plan.overwritten.key_count, plan.deleted.key_count, plan.created.key_count, plan.unchanged.key_count,
-      plan.has_changes() ? 1 : 0);
-}
+// Each run_ method is one mode of the command, and prints its result.
+class RestoreCommand {
+ public:
+  // `version` is the one that the user has selected.
+  RestoreCommand(const RestoreArguments& arguments, const ArchiveReader& archive, std::optional<Version> version,
+                 bool is_json)
+      : arguments_(arguments), archive_(archive), version_(version), is_json_(is_json) {}
 
-void print_keys(std::string_view verb, const KeySummary& summary) {
-  for (const std::string& key : summary.first_keys) print_diagnostic(fmt::format("  {} {}", verb, quote_key(key)));
-  if (summary.key_count > summary.first_keys.size()) {
-    print_diagnostic(fmt::format("  {} {} more", verb, summary.key_count - summary.first_keys.size()));
+  Result<void> run_verification() const {
+    const ArchiveSummary summary = archive_.get_summary();
+    const Result<Version> version = select_version();
+    RETURN_IF_ERROR(version);
+    const Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(get_whole_key_space(), *version);
+    RETURN_IF_ERROR(partitions);
+    const Result<RowLayout> layout = scan_partitions(create_range_reader(archive_, *version), *partitions, options_);
+    RETURN_IF_ERROR(layout);
+    RETURN_IF_ERROR(archive_.verify_files(options_.thread_count));
+    const TransferTotals totals = layout->sum_totals();
+    Json json = describe_rows(*version, totals);
+    json["min_version"] = summary.intervals.front().min_version;
+    json["max_version"] = summary.intervals.back().max_version;
+    std::string text = fmt::format("backup {:016x} at version {} is intact: {} rows, {} bytes", summary.backup_id,
+                                   *version, totals.row_count, totals.byte_count);
+    for (const RestorableInterval& interval : summary.intervals) {
+      json["intervals"].push_back({{"min_version", interval.min_version},
+                                   {"max_version", interval.max_version},
+                                   {"min_time", format_time(interval.min_time_ms)},
+                                   {"max_time", format_time(interval.max_time_ms)}});
+      if (!summary.is_continuous) continue;
+      text += fmt::format("\nrestorable: versions {} to {} ({} to {})", interval.min_version, interval.max_version,
+                          format_time(interval.min_time_ms), format_time(interval.max_time_ms));
+    }
+    print_result(is_json_, json, text);
+    return {};
   }
-}
 
-void print_preview(const PrefixRestorePlan& plan) {
-  print_diagnostic(describe_plan(plan));
-  print_keys("overwrite", plan.overwritten);
-  print_keys("delete", plan.deleted);
-  print_keys("create", plan.created);
-}
-
-Result<void> ask_for_confirmation(const PrefixRestorePlan& plan) {
-  if (::isatty(STDIN_FILENO) == 1 && ::isatty(STDERR_FILENO) == 1) {
-    print_diagnostic("type yes to proceed");
-    if (std::string answer; std::getline(std::cin, answer) && answer == "yes") return {};
+  Result<void> run_cluster_restore(const Database& database) const {
+    const Result<RestoreResult> result =
+        restore_cluster(database, archive_, {version_, arguments_.part, arguments_.follows_archive}, options_);
+    RETURN_IF_ERROR(result);
+    print_result(is_json_, describe_result(*result), format_result(*result));
+    return {};
   }
-  return make_error(ErrorCode::invalid_argument, "{}. Nothing was changed; to proceed, add --yes", describe_plan(plan));
+
+  Result<void> run_prefix_restore(const Database& database) const {
+    const Result<Version> version = select_version();
+    RETURN_IF_ERROR(version);
+    Result<PrefixRestorePlan> plan = plan_prefix_restore(database, arguments_.prefix, archive_, *version, options_);
+    RETURN_IF_ERROR(plan);
+    print_preview(*plan);
+    print_crossing_commits(plan->crossing_commits);
+    if (!arguments_.is_forced) RETURN_IF_ERROR(check_crossing_commits(*plan));
+    if (!arguments_.is_confirmed) RETURN_IF_ERROR(ask_for_confirmation(*plan));
+    const std::uint64_t printed_count = plan->crossing_commits.commit_count;
+    const Result<RestoreResult> result = restore_prefix(database, *plan, archive_, arguments_.is_forced, options_);
+    print_crossing_commits(plan->crossing_commits, printed_count);
+    RETURN_IF_ERROR(result);
+    Json json = describe_result(*result);
+    json.update(describe_changes(*plan));
+    print_result(is_json_, json,
+                 fmt::format("{}, in {} transaction(s): {} overwritten, {} deleted, {} created", format_result(*result),
+                             plan->has_changes() ? 1 : 0, plan->overwritten.key_count, plan->deleted.key_count,
+                             plan->created.key_count));
+    return {};
+  }
+
+  Result<void> run_lost_shard_restore(const Database& database) const {
+    const Result<std::vector<RestoredRange>> ranges =
+        restore_lost_shards(database, archive_, arguments_.is_forced, options_);
+    RETURN_IF_ERROR(ranges);
+    Json json = Json::array();
+    std::string text = fmt::format("restored {} lost range(s)", ranges->size());
+    for (const auto& [range, result, missing_versions] : *ranges) {
+      Json gaps = Json::array();
+      for (const LogInterval& gap : missing_versions) {
+        gaps.push_back({{"min_version", gap.after_version + 1}, {"max_version", gap.last_version}});
+      }
+      json.push_back({{"begin", encode_text(range.begin)},
+                      {"end", encode_text(range.end)},
+                      {"rows", result.totals.row_count},
+                      {"version", result.version},
+                      {"missing_versions", gaps}});
+      text += fmt::format("\n{}: {} rows at version {}", quote_range(range), result.totals.row_count, result.version);
+      if (!missing_versions.empty()) text += ", without the writes of " + describe_versions(missing_versions);
+    }
+    print_result(is_json_, {{"ranges", json}}, text);
+    return {};
+  }
+
+  Result<void> run_follower(const Database& database) const {
+    if (!archive_.get_summary().is_continuous) {
+      return make_error(ErrorCode::invalid_argument, "--follow needs a continuous archive, and {} is a one-time backup",
+                        arguments_.location);
+    }
+    const client::RawClient client(database, options_.request_timeout);
+    Result<RestoreState> state = read_restore_state(client);
+    if (state && !state->is_complete) {
+      RETURN_IF_ERROR(wait_for_first_copy());
+      RETURN_IF_ERROR(run_cluster_restore(database));
+      state = read_restore_state(client);
+    }
+    RETURN_IF_ERROR(state);
+    // The last part follows the archive.
+    if (!state->is_complete) return {};
+    const Result<proto::StandbyCursor> cursor = follow_archive(database, archive_, options_);
+    RETURN_IF_ERROR(cursor);
+    if (!state->is_standby) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "the cluster is not a standby cluster: it was promoted or restored at version {} of the archive",
+          cursor->version());
+    }
+    print_result(is_json_, {{"backup_version", cursor->version()}, {"is_promoted", true}},
+                 fmt::format("the cluster was promoted at version {} of the archive", cursor->version()));
+    return {};
+  }
+
+ private:
+  Result<Version> select_version() const { return version_ ? *version_ : find_newest_version(archive_.get_summary()); }
+
+  Result<void> wait_for_first_copy() const {
+    for (WaitReporter reporter; archive_.get_summary().intervals.empty();) {
+      reporter.report_problems({"the archive's first copy of the rows is incomplete"});
+      std::this_thread::sleep_for(kArchivePollInterval);
+      RETURN_IF_ERROR(archive_.refresh_summary());
+    }
+    return {};
+  }
+
+  // Also warns of the ranges that the backup lacks.
+  Json describe_rows(Version backup_version, const TransferTotals& totals) const {
+    const ArchiveSummary summary = archive_.get_summary();
+    const std::vector<ArchivePartition> partitions =
+        archive_.list_partitions(get_whole_key_space(), backup_version).value_or(std::vector<ArchivePartition>());
+    Json lost_ranges = Json::array();
+    for (const KeyRange& range : list_lost_partitions(partitions)) {
+      print_diagnostic(fmt::format("the backup lacks the rows in {}, which its cluster had lost", quote_range(range)));
+      lost_ranges.push_back({{"begin", encode_text(range.begin)}, {"end", encode_text(range.end)}});
+    }
+    return {{"backup_id", fmt::format("{:016x}", summary.backup_id)},
+            {"backup_cluster_id", summary.cluster_id},
+            {"backup_version", backup_version},
+            {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(summary.start_time_seconds))},
+            {"lost_ranges", lost_ranges},
+            {"rows", totals.row_count},
+            {"bytes", totals.byte_count},
+            {"fetched_bytes", archive_.get_fetched_bytes()},
+            {"stored_bytes", archive_.get_stored_bytes()},
+            {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time_)}};
+  }
+
+  Json describe_result(const RestoreResult& result) const {
+    Json json = describe_rows(result.backup_version, result.totals);
+    json["version"] = result.version != 0 ? Json(result.version) : Json();
+    return json;
+  }
+
+  std::string format_result(const RestoreResult& result) const {
+    if (result.version == 0) return "staged this part; the cluster serves the rows when the last part ends";
+    return fmt::format("restored {} rows from version {} of backup {:016x}, as the cluster's version {}",
+                       result.totals.row_count, result.backup_version, archive_.get_summary().backup_id,
+                       result.version);
+  }
+
+  const RestoreArguments& arguments_;
+  const ArchiveReader& archive_;
+  std::optional<Version> version_;
+  bool is_json_;
+  TransferOptions options_ = get_transfer_options(arguments_.transfer);
+  Instant start_time_ = std::chrono::steady_clock::now();
+};
+
+Result<ExitCode> abort_restore(const RestoreArguments& arguments, bool is_json) {
+  if (arguments.restores_lost_shards) {
+    return run_abort(arguments.transfer.client, get_lost_shard_job_name(), {}, is_json);
+  }
+  const KeyRange range = arguments.prefix.empty() ? get_whole_key_space() : get_prefix_range(arguments.prefix);
+  return run_abort(arguments.transfer.client, derive_job_name("restore", range), range, is_json);
 }
 
 Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
-  const Instant start_time = std::chrono::steady_clock::now();
-  const TransferOptions options = get_transfer_options(arguments.transfer);
-  if (arguments.is_abort) {
-    const KeyRange range =
-        arguments.prefix.empty() ? KeyRange{"", std::string(kKeySpaceEnd)} : get_prefix_range(arguments.prefix);
-    return run_abort(arguments.transfer.client, derive_job_name("restore", range), range, is_json);
+  const bool has_prefix = arguments.prefix_option->count() > 0;
+  if ((arguments.is_forced || arguments.is_confirmed) && !has_prefix && !arguments.restores_lost_shards) {
+    return make_error(ErrorCode::invalid_argument, "--force and --yes require --prefix or --lost-shards");
   }
-  const BackupDirectory directory(arguments.transfer.directory);
-  Result<proto::BackupManifest> manifest = directory.read_manifest();
-  RETURN_IF_ERROR(manifest);
-  print_lost_ranges(*manifest);
+  if (arguments.is_abort) return abort_restore(arguments, is_json);
+  const Result<std::unique_ptr<ArchiveReader>> archive = ArchiveReader::open_archive(arguments.location);
+  RETURN_IF_ERROR(archive);
+  std::optional<Version> version = arguments.version;
+  if (arguments.time) {
+    const Result<std::uint64_t> time_ms = parse_time(*arguments.time);
+    RETURN_IF_ERROR(time_ms);
+    const Result<Version> version_at_time = (*archive)->find_version_at_time(*time_ms);
+    RETURN_IF_ERROR(version_at_time);
+    version = *version_at_time;
+  }
+  const RestoreCommand command(arguments, **archive, version, is_json);
   if (arguments.is_verification) {
-    RETURN_IF_ERROR(verify_backup(directory, *manifest, options));
-    const TransferTotals totals = get_manifest_totals(*manifest);
-    print_result(is_json, describe_transfer(*manifest, totals, start_time),
-                 fmt::format("backup {:016x} at version {} is intact: {} rows, {} bytes", manifest->backup_id(),
-                             manifest->version(), totals.row_count, totals.byte_count));
+    RETURN_IF_ERROR(command.run_verification());
     return ExitCode::success;
   }
-
-  Result<Database> database = connect_client(arguments.transfer.client);
+  const Result<Database> database = connect_client(arguments.transfer.client);
   RETURN_IF_ERROR(database);
-  std::optional<PrefixRestorePlan> plan;
-  if (arguments.prefix_option->count() > 0) {
-    Result<PrefixRestorePlan> planned = plan_prefix_restore(*database, arguments.prefix, directory, *manifest, options);
-    RETURN_IF_ERROR(planned);
-    plan = std::move(*planned);
-    print_preview(*plan);
-    if (plan->has_changes() && !arguments.is_forced) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          "restoring prefix {} can duplicate or destroy an item: a commit after the backup may also have written "
-          "outside the prefix, as a trade does, and only its writes inside would be undone. A backup does not record "
-          "those "
-          "commits. Nothing was changed; to accept that, add --force",
-          quote_key(plan->prefix));
-    }
-    if (!arguments.is_confirmed) RETURN_IF_ERROR(ask_for_confirmation(*plan));
-  }
-  Result<RestoreResult> result = plan ? restore_prefix(*database, *plan, directory, *manifest, options)
-                                      : restore_cluster(*database, directory, *manifest, options, arguments.part);
-  RETURN_IF_ERROR(result);
-  Json json = describe_transfer(*manifest, result->totals, start_time);
-  json["version"] = result->version != 0 ? Json(result->version) : Json();
-  std::string text = fmt::format("restored {} rows of backup {:016x} at version {}", result->totals.row_count,
-                                 manifest->backup_id(), result->version);
-  if (result->version == 0) text = "staged this part; the cluster serves the rows when the last part ends";
-  if (plan) {
-    json["transactions"] = result->transaction_count;
-    json["overwritten_rows"] = plan->overwritten.key_count;
-    json["deleted_rows"] = plan->deleted.key_count;
-    json["created_rows"] = plan->created.key_count;
-    text += fmt::format(", in {} transaction(s): {} overwritten, {} deleted, {} created", result->transaction_count,
-                        plan->overwritten.key_count, plan->deleted.key_count, plan->created.key_count);
-  }
-  print_result(is_json, json, text);
+  RETURN_IF_ERROR(has_prefix                       ? command.run_prefix_restore(*database)
+                  : arguments.restores_lost_shards ? command.run_lost_shard_restore(*database)
+                  : arguments.follows_archive      ? command.run_follower(*database)
+                                                   : command.run_cluster_restore(*database));
   return ExitCode::success;
 }
 
 }  // namespace
 
 void add_restore_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("restore", "Load a backup into an empty cluster, or one prefix into a live one");
+  CLI::App& command = *app.add_subcommand(
+      "restore", "Load a backup into an empty cluster, or one prefix or the lost shards into a live one");
   const auto arguments = std::make_shared<RestoreArguments>();
-  add_transfer_options(command, arguments->transfer, "The directory of the backup");
+  command.add_option("target", arguments->location, "The backup or archive: a directory or s3://BUCKET/PREFIX")
+      ->required()
+      ->check(check_target_location);
+  add_transfer_options(command, arguments->transfer);
+  CLI::Option* version =
+      command.add_option("--version", arguments->version, "The version to restore; by default the newest")
+          ->check(CLI::PositiveNumber);
+  CLI::Option* time =
+      command.add_option("--time", arguments->time, "The time to restore, in RFC 3339")->excludes(version);
   CLI::Option* prefix = add_bytes_option(command, "--prefix", arguments->prefix,
                                          "Replace only the keys that start with this, in one commit");
   arguments->prefix_option = prefix;
-  command.add_flag("--yes", arguments->is_confirmed, "Confirm the changes of --prefix without a prompt")->needs(prefix);
-  command.add_flag("--force", arguments->is_forced, "Restore --prefix although that can undo half of a trade")
-      ->needs(prefix);
-  command.add_flag("--abort", arguments->is_abort,
-                   "Delete the staged files of an interrupted restore, and free its prefix");
+  CLI::Option* lost_shards =
+      command
+          .add_flag("--lost-shards", arguments->restores_lost_shards, "Recreate the shards that have no replica left")
+          ->excludes(prefix, version, time);
+  CLI::Option* follow =
+      command
+          .add_flag("--follow", arguments->follows_archive, "Keep a standby cluster current until `tillerkv promote`")
+          ->excludes(prefix, lost_shards, version, time);
+  command.add_flag("--yes", arguments->is_confirmed, "Confirm the changes of --prefix without a prompt");
+  command.add_flag(
+      "--force", arguments->is_forced,
+      "Restore --prefix although that can undo half of a trade, or --lost-shards although commits are missing");
+  CLI::Option* abort = command.add_flag("--abort", arguments->is_abort,
+                                        "Delete the staged files of an interrupted restore, and free its prefix");
   add_part_option(command, arguments->part.index, arguments->part.count,
                   "Restore from N machines, each with the whole backup")
-      ->excludes(prefix);
+      ->excludes(prefix, lost_shards);
   command.add_flag("--verify-only", arguments->is_verification, "Check every file, and contact no cluster")
-      ->excludes(prefix);
+      ->excludes(prefix, lost_shards, follow, abort);
   set_action(command, [arguments](bool is_json) { return run_restore(*arguments, is_json); });
 }
 

@@ -143,6 +143,7 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
   Json json{{"cluster_id", state.cluster_id},
             {"cluster_version", state.topology.index() == 0 ? Json() : Json(get_cluster_version(state.topology))},
             {"is_healthy", problems.empty()},
+            {"is_standby_cluster", state.topology.restore().is_standby()},
             {"leader", nullptr},
             {"standbys", Json::array()},
             {"committed_version", 0},
@@ -188,6 +189,9 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
     const proto::NodeStatus& leader = *state.nodes.at(*address);
     json["leader"] = {{"address", *address}, {"epoch", leader.epoch()}};
     for (const std::string& standby : leader.standbys()) json["standbys"].push_back(standby);
+    if (const auto lag = leader.counters().find("leader_standby_lag_ms"); lag != leader.counters().end()) {
+      json["standby_lag_seconds"] = static_cast<double>(lag->second) / 1000;
+    }
     if (!shows_hot_keys) return json;
     for (const proto::HotKey& key : leader.hot_keys()) {
       json["hot_keys"].push_back({{"begin", encode_text(key.range().begin())},
@@ -214,6 +218,9 @@ std::string format_status(const Json& status) {
       status["committed_version"].dump(), status["shard_count"].dump(), tolerance["nodes"].dump(),
       format_cell(tolerance["log_replicas"]), format_cell(tolerance["shard_replicas"]),
       format_cell(status["zone_tolerance"]));
+  if (status["is_standby_cluster"]) {
+    text += "\nstandby cluster:    lag in seconds " + format_cell(status.value("standby_lag_seconds", Json()));
+  }
   text += format_section(status["nodes"], {"address", "zone", "role", "epoch", "committed_version"});
   text +=
       format_section(status["tables"], {"name", "address", "zone", "state", "log_role", "last_index", "applied_version",

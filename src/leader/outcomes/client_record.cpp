@@ -99,7 +99,7 @@ void ClientRecord::discard_outcomes(std::string_view client_id, std::uint64_t fi
 }
 
 void ClientRecord::open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations,
-                                std::uint64_t sequence_floor) {
+                                std::uint64_t sequence_floor, std::uint64_t generation_floor) {
   // The new session does not acknowledge these outcomes, so each of its commits would rewrite them.
   session_outcomes_.overflow_all_outcomes(client_id, mutations);
   caller_outcomes_.overflow_all_outcomes(client_id, mutations);
@@ -107,7 +107,7 @@ void ClientRecord::open_session(std::string_view client_id, std::uint64_t sessio
       std::max(is_safeguard_enabled("session_sequence_gap") ? get_session_end() : recorded_sequence_, sequence_floor) +
       1;
   session_token_ = session_token;
-  ++generation_;
+  generation_ = std::max(generation_, generation_floor) + 1;
   is_released_ = is_deleted_ = false;
 }
 

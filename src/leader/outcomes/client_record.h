@@ -29,9 +29,9 @@ class ClientRecord {
   // Discards the outcomes from `first` through `last`, within the range that contains `last`. Those sequences are never
   // executed. The sequences of future sessions are left out.
   void discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last, std::string& mutations);
-  // The session starts above `sequence_floor`, which is below kMaxSessionSequence.
+  // The session starts above `sequence_floor`, which is below kMaxSessionSequence, and above `generation_floor`.
   void open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations,
-                    std::uint64_t sequence_floor = 0);
+                    std::uint64_t sequence_floor = 0, std::uint64_t generation_floor = 0);
   // Call after open_session. `lease_id` is 0 for a session without an owner lease, and `version` is in the open batch.
   void set_owner(std::uint64_t lease_id, Version version);
   // Removes the owner, and fences the newest session.

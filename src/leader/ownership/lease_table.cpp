@@ -2,12 +2,9 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
-#include "protocol/rows.h"
 
 namespace tillerkv {
 namespace {
-
-constexpr std::uint64_t kEventNumbersSkippedByRestore = std::uint64_t{1} << 32;
 
 // A malformed row, which only a restore can have written, decodes as an empty message. Such a lease is not live.
 template <typename Message>
@@ -169,19 +166,17 @@ void LeaseTable::finish_batch(Version version, std::string& mutations) {
   }
 }
 
-void append_restored_row(std::string& rows, std::string_view key, std::string_view value) {
+std::string convert_restored_lease_row(std::string_view key, std::string_view value, std::uint64_t skipped_count) {
   if (key == kLeaseHeadKey) {
     auto head = decode_row<proto::OwnerLeaseHead>(value);
-    head.set_last_event_number(head.last_event_number() + kEventNumbersSkippedByRestore);
-    append_row(rows, key, head.SerializeAsString());
-  } else if (key.starts_with(kLeaseRowPrefix)) {
-    auto row = decode_row<proto::OwnerLeaseRow>(value);
-    // Every version that a client can read in the restored cluster is higher.
-    row.set_end_version(std::max({row.end_version(), row.open_version(), Version{1}}));
-    append_row(rows, key, row.SerializeAsString());
-  } else if (!key.starts_with(kLeaseEventPrefix)) {
-    append_row(rows, key, value);
+    head.set_last_event_number(head.last_event_number() + skipped_count);
+    return head.SerializeAsString();
   }
+  if (!key.starts_with(kLeaseRowPrefix)) return std::string(value);
+  auto row = decode_row<proto::OwnerLeaseRow>(value);
+  // Every version that a client can read in the restored cluster is higher.
+  row.set_end_version(std::max({row.end_version(), row.open_version(), Version{1}}));
+  return row.SerializeAsString();
 }
 
 }  // namespace tillerkv

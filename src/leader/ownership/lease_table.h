@@ -82,8 +82,8 @@ class LeaseTable {
   std::set<std::uint64_t> changed_ids_;  // In the open batch.
 };
 
-// Appends what a restore writes for a row of a backup to the packed `rows`: every lease has ended, and later ones get
-// IDs that the backup's cluster has not assigned since.
-void append_restored_row(std::string& rows, std::string_view key, std::string_view value);
+// Returns the value that a restore writes for a row of the lease table: every lease has ended, and the IDs of later
+// ones continue `skipped_count` higher.
+std::string convert_restored_lease_row(std::string_view key, std::string_view value, std::uint64_t skipped_count);
 
 }  // namespace tillerkv

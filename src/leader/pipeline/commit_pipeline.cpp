@@ -5,6 +5,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "leader/pipeline/restore.h"
+#include "protocol/restore_state.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -53,7 +54,7 @@ CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows,
       batch_timer_(loop.create_timer([this] { form_batches(); })),
       history_timer_(loop.create_timer([this] { advance_history_time(); })) {
   history_timer_->start(kHistoryTimeInterval);
-  resolver.set_session_sequence_floor(administration.get_restore_state().session_sequence_floor);
+  resolver.set_session_floors(administration.get_restore_state());
   const RecordHeader& epoch_start = resolver.get_last_replayed();
   // A reply that changes nothing may repeat an outcome in the adopted records.
   if (commit_point.index < epoch_start.index && is_safeguard_enabled("await_epoch_start")) {
@@ -142,7 +143,7 @@ void CommitPipeline::validate_reads(const PendingRequest& pending) {
   const std::uint64_t round = log_.confirm_lease();
   proto::CommitReply reply;
   if (pending.request.reservation_token != 0) update_reservations(pending, reply);
-  if (const RestoreState restore = administration_.get_restore_state(); restore.is_in_progress()) {
+  if (const RestoreState restore = administration_.get_restore_state(); restore.refuses_commits()) {
     encode_error(restore.make_refusal(), *reply.mutable_error());
   } else if (resolver_.check_reads(pending.request, reply)) {
     reply.set_version(resolver_.get_committed_version());
@@ -243,7 +244,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   proto::CommitReply reply;
   if (request.kind == Request::ADMIN) {
     execute_admin(request, reply);
-  } else if (const RestoreState restore = administration_.get_restore_state(); restore.is_in_progress()) {
+  } else if (const RestoreState restore = administration_.get_restore_state(); restore.refuses_commits()) {
     encode_error(restore.make_refusal(), *reply.mutable_error());
   } else if (try_hold_request(pending)) {
     return true;
@@ -301,9 +302,12 @@ void CommitPipeline::execute_admin(const RequestView& request, proto::CommitRepl
   const Result<void> result =
       request.admin->has_restore()
           ? execute_restore_step(request, administration_.get_restore_state(), loader_.is_loading(), resolver_,
+                                 archive_replay_,
                                  std::bind_front(&Administration::append_restore_state, &administration_))
           : administration_.execute_command(request.admin->SerializeAsString());
-  resolver_.set_session_sequence_floor(administration_.get_restore_state().session_sequence_floor);
+  const RestoreState state = administration_.get_restore_state();
+  resolver_.set_session_floors(state);
+  if (request.admin->has_restore()) *reply.mutable_restore_state() = encode_restore_state(state);
   if (!result) encode_error(result.error(), *reply.mutable_error());
   // Also for a rejection, which a deposed leader would derive from an obsolete topology.
   needs_batch_ = true;
@@ -312,14 +316,18 @@ void CommitPipeline::execute_admin(const RequestView& request, proto::CommitRepl
 void CommitPipeline::execute_import_step(const RequestView& request, proto::CommitReply& reply) {
   const auto seal_publication = [this](std::string_view job_name, const KeyRange& range) {
     resolver_.publish_range(job_name, range);
+    archive_replay_.handle_publication();
     const Instant now = loop_.get_time();
     const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
     const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
     batches_.push_back({.last_version = batch.last_version, .append_time = now});
     return PublicationBatch{batch.entries, batch.last_version, history_time_ms};
   };
-  const Result<void> result = administration_.execute_import_step(request.admin->import_step(), seal_publication,
-                                                                  *reply.mutable_import_state());
+  Result<void> result = archive_replay_.check_import_step(*request.admin, administration_.get_restore_state());
+  if (result) {
+    result = administration_.execute_import_step(request.admin->import_step(), seal_publication,
+                                                 *reply.mutable_import_state());
+  }
   if (!result) encode_error(result.error(), *reply.mutable_error());
   needs_batch_ = true;
 }
@@ -392,6 +400,10 @@ void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
   counters["leader_expired_owner_leases_total"] = expired_lease_count_;
   counters["leader_waiting_requests"] = waiting_count_;
   counters["leader_batches_in_flight"] = batches_.size();
+  if (const auto& cursor = archive_replay_.get_cursor(); cursor && administration_.get_restore_state().is_standby) {
+    counters["leader_standby_cursor_version"] = cursor->version();
+    counters["leader_standby_lag_ms"] = std::max(loop_.get_unix_time_ms(), cursor->time_ms()) - cursor->time_ms();
+  }
   for (const auto& [code, count] : rejection_counts_) {
     counters[fmt::format("leader_rejections_{}_total", get_error_name(code))] = count;
   }

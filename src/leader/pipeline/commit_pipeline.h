@@ -9,6 +9,7 @@
 #include "leader/ownership/lease_loader.h"
 #include "leader/pipeline/activation_queue.h"
 #include "leader/pipeline/append_window.h"
+#include "leader/pipeline/archive_replay.h"
 #include "leader/pipeline/hot_keys.h"
 #include "leader/pipeline/read_check_queue.h"
 #include "leader/pipeline/request_prefetcher.h"
@@ -91,6 +92,7 @@ class CommitPipeline {
   Administration& administration_;
   const LeaderOptions& options_;
   Resolver& resolver_;
+  ArchiveReplay archive_replay_{resolver_};
   ReplySender send_reply_;
   const CommitPoint& commit_point_;
   Instant history_origin_;  // When history time would have been zero.

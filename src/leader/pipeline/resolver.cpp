@@ -164,6 +164,12 @@ void Resolver::publish_range(std::string_view job_name, const KeyRange& range) {
   has_replaced_system_rows_ |= range.end > kSystemKeyBegin;
 }
 
+void Resolver::commit_archived_mutations(std::string_view user_mutations, std::string_view system_mutations) {
+  commit_mutations({.mutations = user_mutations});
+  cache_system_rows(system_mutations, sealed_version_ + 1);
+  system_mutations_ += system_mutations;
+}
+
 void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {
   timeline_.add_version(version, history_time_ms);
   conflict_index_.raise_floor(timeline_.get_oldest_retained_version());
@@ -397,7 +403,8 @@ bool Resolver::open_session(const RequestView& request, Version write_version, C
   if (is_opened) {
     const bool is_deletion = request.kind == Request::DELETE_CLIENT;
     if (is_deletion) record.erase_outcomes(request.client_id, system_mutations_);
-    record.open_session(request.client_id, request.session_token, system_mutations_, session_sequence_floor_);
+    record.open_session(request.client_id, request.session_token, system_mutations_, session_sequence_floor_,
+                        generation_floor_);
     if (is_deletion) {
       delete_client(request, record);
     } else {

@@ -9,6 +9,7 @@
 
 #include "client.pb.h"
 #include "common/blocked_ranges.h"
+#include "common/restore_state.h"
 #include "common/version_timeline.h"
 #include "leader/conflict/conflict_index.h"
 #include "leader/leader_options.h"
@@ -89,8 +90,12 @@ class Resolver {
   bool has_replaced_system_rows() const { return has_replaced_system_rows_; }
   // Commits that write to `ranges` are rejected from now on. If those include system rows, every request is refused.
   void set_blocked_ranges(BlockedRangesPtr ranges) { blocked_ranges_ = std::move(ranges); }
-  // See proto::RestoreState.
-  void set_session_sequence_floor(std::uint64_t sequence) { session_sequence_floor_ = sequence; }
+  void set_session_floors(const RestoreState& state) {
+    session_sequence_floor_ = state.session_sequence_floor;
+    generation_floor_ = state.generation_floor;
+  }
+  // Adds the packed mutations of commits that another cluster has decided to the open batch, as one commit.
+  void commit_archived_mutations(std::string_view user_mutations, std::string_view system_mutations);
 
   std::size_t get_batch_bytes() const {
     return entries_.get_bytes().size() + system_mutations_.size() - logged_system_bytes_ + deferred_client_ids_.size();
@@ -157,6 +162,7 @@ class Resolver {
   Version assigned_version_;
   Version last_write_version_;  // No sealed batch above it has an entry.
   std::uint64_t session_sequence_floor_ = 0;
+  std::uint64_t generation_floor_ = 0;
   BlockedRangesPtr blocked_ranges_;
   bool has_replaced_system_rows_ = false;
   std::deque<UncommittedRows> uncommitted_rows_;

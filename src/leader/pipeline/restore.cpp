@@ -3,17 +3,30 @@
 namespace tillerkv {
 
 Result<void> execute_restore_step(const RequestView& request, const RestoreState& state, bool is_loading_clients,
-                                  Resolver& resolver,
+                                  Resolver& resolver, ArchiveReplay& replay,
                                   const std::function<Result<void>(const RestoreState&)>& append_state) {
   using Restore = proto::AdminRequest::Restore;
   const Restore& restore = request.admin->restore();
+  if (restore.step() == Restore::QUERY) return {};
   if (restore.step() == Restore::ADVANCE_VERSION) {
-    if (state.is_in_progress()) return std::unexpected(state.make_refusal());
+    if (state.refuses_commits()) return std::unexpected(state.make_refusal());
     resolver.advance_version(restore.backup_version());
     return {};
   }
   if (resolver.has_replaced_system_rows())
     return make_error(ErrorCode::overloaded, "the leader has not yet loaded the restored rows");
+  if (restore.step() == Restore::REPLAY) return replay.replay_mutations(request, state);
+  const auto complete_restore = [&](bool is_standby) {
+    RestoreState next = state;
+    next.is_complete = true;
+    next.is_standby = is_standby;
+    next.session_sequence_floor = restore.session_sequence_floor();
+    // Versions have skipped ahead, and a cluster's generations exceed its version by far less than that distance.
+    next.generation_floor = resolver.get_committed_version();
+    return append_state(next);
+  };
+  if (restore.step() == Restore::PROMOTE)
+    return state.is_standby ? complete_restore(/*is_standby=*/false) : Result<void>();
   const bool is_same_backup =
       state.backup_id == restore.backup_id() && state.backup_version == restore.backup_version();
   if (state.is_complete) {
@@ -23,22 +36,23 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
   }
   if (state.backup_id != 0 && !is_same_backup) {
     return make_error(ErrorCode::invalid_argument,
-                      "the cluster is not empty: it holds a part of backup {:016x}, not of backup {:016x}",
-                      state.backup_id, restore.backup_id());
+                      "the cluster is not empty: it holds a part of backup {:016x} at version {}, not of backup "
+                      "{:016x} at version {}",
+                      state.backup_id, state.backup_version, restore.backup_id(), restore.backup_version());
   }
-  if (!is_same_backup) {
-    if (restore.step() != Restore::BEGIN) return make_error(ErrorCode::invalid_argument, "no restore has begun");
-    if (restore.empty_version() == 0 || resolver.has_writes_after(restore.empty_version()) || is_loading_clients) {
-      return make_error(ErrorCode::conflict, "the cluster has been used after version {}", restore.empty_version());
-    }
+  if (is_same_backup) {
+    // A leader may have failed between the record of the state and the batch that moves the version.
+    resolver.advance_version(state.backup_version + state.skipped_count);
+    return restore.step() == Restore::FINISH ? complete_restore(restore.is_standby()) : Result<void>();
   }
-  if (!is_same_backup || restore.step() == Restore::FINISH) {
-    RETURN_IF_ERROR(append_state({.backup_id = restore.backup_id(),
-                                  .backup_version = restore.backup_version(),
-                                  .is_complete = restore.step() == Restore::FINISH,
-                                  .session_sequence_floor = restore.session_sequence_floor()}));
+  if (restore.step() != Restore::BEGIN) return make_error(ErrorCode::invalid_argument, "no restore has begun");
+  if (restore.empty_version() == 0 || resolver.has_writes_after(restore.empty_version()) || is_loading_clients) {
+    return make_error(ErrorCode::conflict, "the cluster has been used after version {}", restore.empty_version());
   }
-  resolver.advance_version(restore.backup_version());
+  RETURN_IF_ERROR(append_state({.backup_id = restore.backup_id(),
+                                .backup_version = restore.backup_version(),
+                                .skipped_count = restore.skipped_count()}));
+  resolver.advance_version(restore.backup_version() + restore.skipped_count());
   return {};
 }
 

@@ -13,10 +13,10 @@ namespace {
 // The restore of an earlier release stored no floor. This one is in the range from which a first restore draws it, is
 // the same for all leaders, and differs between cluster instances.
 std::uint64_t derive_session_sequence_floor(const proto::Topology& topology) {
-  constexpr std::uint64_t kMinSkippedCount = std::uint64_t{1} << 52;
+  constexpr std::uint64_t kMinSequenceSkip = std::uint64_t{1} << 52;
   const std::uint64_t instance_id = topology.instance_id();
   const std::uint64_t hash = XXH3_64bits_withSeed(&instance_id, sizeof(instance_id), topology.restore().backup_id());
-  return kSessionSequenceBase + kMinSkippedCount + hash % (15 * kMinSkippedCount);
+  return kSessionSequenceBase + kMinSequenceSkip + hash % (15 * kMinSequenceSkip);
 }
 
 }  // namespace
@@ -33,13 +33,9 @@ RestoreState TableAdministration::get_restore_state() const {
 }
 
 Result<void> TableAdministration::append_restore_state(const RestoreState& state) {
-  proto::AdminRequest request;
-  proto::AdminRequest::Restore& restore = *request.mutable_restore();
-  restore.set_step(state.is_complete ? proto::AdminRequest::Restore::FINISH : proto::AdminRequest::Restore::BEGIN);
-  restore.set_backup_id(state.backup_id);
-  restore.set_backup_version(state.backup_version);
-  restore.set_session_sequence_floor(state.session_sequence_floor);
-  return execute_request(request);
+  TableManager* manager = lease_.get_log() ? lease_.get_log()->get_manager() : nullptr;
+  if (!manager) return make_error(ErrorCode::overloaded, "epoch_start is being committed");
+  return manager->append_restore_state(encode_restore_state(state));
 }
 
 BlockedRangesPtr TableAdministration::get_blocked_ranges() {

@@ -13,6 +13,22 @@
 namespace tillerkv {
 namespace {
 
+constexpr std::size_t kMinStagingServerCount = 2;
+// In units of connection_timeout. A shorter outage is awaited, because a server that misses a file later receives all
+// files of the shard.
+constexpr int kAbsenceTimeoutFactor = 3;
+
+// Returns the replicas of `shard` after its moves and its refill, ascending.
+std::vector<std::string> list_final_servers(const proto::Shard& shard) {
+  std::vector<std::string> names;
+  for (const auto* list : {&shard.replicas(), &shard.incoming(), &shard.refill_servers()}) {
+    std::ranges::copy_if(*list, std::back_inserter(names),
+                         [&](const std::string& name) { return !contains_name(shard.outgoing(), name); });
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 // Only the parts of active jobs have spans.
 bool is_in_any_span(const proto::Topology& topology, std::string_view key) {
   const auto contains_key = [&](const proto::ImportPart& part) { return part.begin() <= key && key < part.end(); };
@@ -28,14 +44,13 @@ class ServerSelector {
     std::vector<std::uint64_t> sizes(topology_.servers_size());
     for (int index = 0; index < topology_.shards_size(); ++index) {
       if (!is_in_any_span(topology_, topology_.shards(index).begin())) continue;
-      for (const std::string& name : list_staging_servers(topology_.shards(index))) {
+      for (const std::string& name : list_final_servers(topology_.shards(index))) {
         if (!topology_.shards(index).is_lost() || find_server(topology_, name)) {
           sizes[domains_.get_server_index(name)] += shard_bytes;
         }
       }
     }
     std::set<int> all_domains;
-    std::set<int> working_domains;
     std::size_t server_count = 0;
     for (int index = 0; index < topology_.servers_size(); ++index) {
       const std::string& name = topology_.servers(index).name();
@@ -44,7 +59,8 @@ class ServerSelector {
       ++server_count;
       all_domains.insert(domains_.get_domain(name));
       if (view.is_down(name) || server.is_in_maintenance) continue;
-      working_domains.insert(domains_.get_domain(name));
+      working_names_.insert(name);
+      working_domains_.insert(domains_.get_domain(name));
       if (server.status) {
         for (const proto::ShardReport& report : server.status->shards()) sizes[index] += report.size_bytes();
       }
@@ -52,17 +68,21 @@ class ServerSelector {
     }
     replica_count_ = std::min<std::size_t>(server_count, kShardReplicaCount);
     domain_count_ = std::min(all_domains.size(), replica_count_);
-    has_enough_servers_ = working_domains.size() >= domain_count_ && candidates_.size() >= replica_count_;
+    is_degraded_ = !has_enough_servers() && replica_count_ > kMinStagingServerCount;
+    if (is_degraded_) {
+      replica_count_ = kMinStagingServerCount;
+      domain_count_ = std::clamp(working_domains_.size(), domain_count_ - 1, replica_count_);
+    }
   }
 
   Result<void> check_servers() const {
-    if (has_enough_servers_) return {};
+    if (has_enough_servers()) return {};
     return make_error(ErrorCode::unavailable, "an import needs {} working table servers in {} failure domains",
                       replica_count_, domain_count_);
   }
 
   // Requires that check_servers succeeds.
-  std::vector<std::string> select_servers() {
+  std::vector<std::string> select_servers(const proto::Shard& shard) {
     std::vector<Candidate> selected;
     while (selected.size() < replica_count_) {
       const auto candidate = std::ranges::find_if(candidates_, [&](const Candidate& other) {
@@ -75,6 +95,14 @@ class ServerSelector {
       names.push_back(topology_.servers(candidate.index).name());
       candidate.size_bytes += shard_bytes_;
       add_candidate(candidate);
+    }
+    // No move to a server that is down can complete, so the shard keeps the replica that it has there.
+    if (is_degraded_ && shard.replicas_size() >= kShardReplicaCount) {
+      names.push_back(std::ranges::min(shard.replicas(), {}, [&](const std::string& name) {
+        const int domain = domains_.get_domain(name);
+        return std::tuple(contains_name(names, name), std::ranges::count(selected, domain, &Candidate::domain),
+                          working_names_.contains(name));
+      }));
     }
     return names;
   }
@@ -90,6 +118,10 @@ class ServerSelector {
     auto operator<=>(const Candidate&) const = default;
   };
 
+  bool has_enough_servers() const {
+    return working_domains_.size() >= domain_count_ && candidates_.size() >= replica_count_;
+  }
+
   void add_candidate(Candidate candidate) {
     candidate.tie_breaker = XXH3_64bits_withSeed(&candidate.index, sizeof(candidate.index), candidate.size_bytes);
     candidates_.insert(candidate);
@@ -101,7 +133,9 @@ class ServerSelector {
   std::set<Candidate> candidates_;
   std::size_t replica_count_ = 0;
   std::size_t domain_count_ = 0;
-  bool has_enough_servers_ = false;
+  std::set<std::string> working_names_;
+  std::set<int> working_domains_;
+  bool is_degraded_ = false;  // Only two of the three replicas can be placed.
 };
 
 // Returns the ranges of `span` that no part of `job` spans, ascending.
@@ -188,7 +222,7 @@ Result<void> place_part(const ClusterView& view, const proto::ImportJob& job, co
     bounds.push_back(range.end);
     split_shards(bounds, next);
     for (auto [index, end_index] = find_shard_indexes(next, range); index < end_index; ++index) {
-      assign_servers(selector.select_servers(), *next.mutable_shards(index));
+      assign_servers(selector.select_servers(next.shards(index)), *next.mutable_shards(index));
     }
     count_probe("import_range_placed");
     LOG_INFO("placing about {} imported bytes in {} as {} shards", range_bytes, quote_range(range), shard_count);
@@ -208,18 +242,18 @@ Result<void> assign_refill_servers(const ClusterView& view, const KeyRange& rang
   RETURN_IF_ERROR(selector.check_servers());
   for (auto [index, end_index] = find_shard_indexes(next, range); index < end_index; ++index) {
     proto::Shard& shard = *next.mutable_shards(index);
-    if (lacks_refill_server(view, shard)) assign_servers(selector.select_servers(), shard);
+    if (lacks_refill_server(view, shard)) assign_servers(selector.select_servers(shard), shard);
   }
   return {};
 }
 
-std::vector<std::string> list_staging_servers(const proto::Shard& shard) {
-  std::vector<std::string> names;
-  for (const auto* list : {&shard.replicas(), &shard.incoming(), &shard.refill_servers()}) {
-    std::ranges::copy_if(*list, std::back_inserter(names),
-                         [&](const std::string& name) { return !contains_name(shard.outgoing(), name); });
-  }
-  std::ranges::sort(names);
+std::vector<std::string> list_staging_servers(const ClusterView& view, const proto::Shard& shard) {
+  std::vector<std::string> names = list_final_servers(shard);
+  const auto absent_name = std::ranges::find_if(names, [&](const std::string& name) {
+    return !view.can_serve_reads(name) &&
+           view.get_server(name).outage_duration >= kAbsenceTimeoutFactor * view.options.connection_timeout;
+  });
+  if (absent_name != names.end() && names.size() > kMinStagingServerCount) names.erase(absent_name);
   return names;
 }
 

@@ -17,7 +17,8 @@ Result<void> place_part(const ClusterView& view, const proto::ImportJob& job, co
 bool needs_refill_servers(const ClusterView& view, const KeyRange& range);
 Result<void> assign_refill_servers(const ClusterView& view, const KeyRange& range, proto::Topology& next);
 
-// Returns the servers that must hold the staged files of `shard`.
-std::vector<std::string> list_staging_servers(const proto::Shard& shard);
+// Returns the servers that must hold the staged files of `shard`: its replicas after its moves, except one of three
+// that has been down for several seconds. That one copies the shard from the others when it applies the publication.
+std::vector<std::string> list_staging_servers(const ClusterView& view, const proto::Shard& shard);
 
 }  // namespace tillerkv

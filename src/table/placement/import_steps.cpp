@@ -33,7 +33,10 @@ Result<void> check_restore_state(const proto::Topology& topology, const KeyRange
   const RestoreState restore = decode_restore_state(topology.restore());
   if (restore.is_in_progress() == (range.end > kSystemKeyBegin)) return {};
   if (restore.is_in_progress()) return make_error(ErrorCode::invalid_argument, "{}", restore.make_refusal().message);
-  return make_error(ErrorCode::invalid_argument, "only a restore into an empty cluster can import system rows");
+  const auto contains_range = [&](const KeyRange& lost) { return lost.begin <= range.begin && range.end <= lost.end; };
+  if (restore.is_standby || std::ranges::any_of(list_lost_ranges(topology), contains_range)) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "only a restore into an empty cluster or of lost shards can import system rows");
 }
 
 Result<void> reserve_range(const ClusterView& view, const Request& request, proto::Topology& next) {
@@ -53,10 +56,9 @@ Result<void> reserve_range(const ClusterView& view, const Request& request, prot
   }
   // Otherwise the range would reject writes for as long as the publication waits for that server.
   for (auto [index, end_index] = find_shard_indexes(next, range); index < end_index; ++index) {
-    for (const std::string& name : list_staging_servers(next.shards(index))) {
+    for (const std::string& name : list_staging_servers(view, next.shards(index))) {
       if (!view.is_down(name)) continue;
-      return make_error(ErrorCode::unavailable,
-                        "an import needs every replica of its range, and table server {} is down", name);
+      return make_error(ErrorCode::unavailable, "the import waits for table server {}, which is down", name);
     }
   }
   proto::ImportJob& job = *next.add_imports();
@@ -108,9 +110,10 @@ void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topolo
     jobs.erase(std::ranges::find_if(jobs, is_removable));
 }
 
-Result<void> publish_job(const Request& request, proto::ImportJob& job, proto::Topology& next) {
+Result<void> publish_job(const ClusterView& view, const Request& request, proto::ImportJob& job,
+                         proto::Topology& next) {
   RETURN_IF_ERROR(check_restore_state(next, get_job_range(job)));
-  const proto::ImportReply state = describe_import(next, request);
+  const proto::ImportReply state = describe_import(view, request);
   if (!are_all_parts_staged(job) || state.layout_hash() != request.layout_hash() ||
       std::ranges::any_of(state.shards(), &proto::ImportShard::is_moving)) {
     return make_error(ErrorCode::conflict, "a part of import job {} is not staged, or its shards have moved", job.id());
@@ -142,7 +145,7 @@ Result<void> apply_step(const ClusterView& view, const Request& request, proto::
                       quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
   }
   if (request.step() == Request::BEGIN_PART) return begin_part(view, request, job, next);
-  if (request.step() == Request::PUBLISH) return publish_job(request, job, next);
+  if (request.step() == Request::PUBLISH) return publish_job(view, request, job, next);
   if (request.step() == Request::FINISH_PART) {
     auto& part = *std::ranges::find(*job.mutable_parts(), request.part().index(), &proto::ImportPart::index);
     part.set_is_staged(true);
@@ -172,7 +175,8 @@ Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view,
   return next;
 }
 
-proto::ImportReply describe_import(const proto::Topology& topology, const Request& request) {
+proto::ImportReply describe_import(const ClusterView& view, const Request& request) {
+  const proto::Topology& topology = *view.topology;
   proto::ImportReply reply;
   reply.set_last_job_id(get_last_job_id(topology));
   for (const KeyRange& range : list_lost_ranges(topology)) {
@@ -187,7 +191,7 @@ proto::ImportReply describe_import(const proto::Topology& topology, const Reques
     proto::ImportShard& shard = *reply.add_shards();
     shard.set_begin(topology.shards(index).begin());
     shard.set_end(std::string(get_shard_end(topology, index)));
-    for (std::string& name : list_staging_servers(topology.shards(index))) shard.add_servers(std::move(name));
+    for (std::string& name : list_staging_servers(view, topology.shards(index))) shard.add_servers(std::move(name));
     shard.set_is_moving(!topology.shards(index).incoming().empty());
     const std::string bytes = shard.SerializeAsString();
     reply.set_layout_hash(XXH3_64bits_withSeed(bytes.data(), bytes.size(), reply.layout_hash()));

@@ -13,7 +13,7 @@ namespace tillerkv {
 Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view, const proto::ImportRequest& request);
 
 // Returns the state of the job that `request` names.
-proto::ImportReply describe_import(const proto::Topology& topology, const proto::ImportRequest& request);
+proto::ImportReply describe_import(const ClusterView& view, const proto::ImportRequest& request);
 
 // Drops what only the record of a publication needs, since every topology difference repeats all jobs.
 void drop_shard_totals(proto::Topology& next);

@@ -106,8 +106,9 @@ ClusterView TableManager::create_view() const {
 
 Result<void> TableManager::execute_import_step(const proto::ImportRequest& request,
                                                const PublicationSealer& seal_publication, proto::ImportReply& reply) {
+  ClusterView view = create_view();
   if (log_.can_change_topology()) {
-    Result<std::optional<proto::Topology>> next = plan_import_step(create_view(), request);
+    Result<std::optional<proto::Topology>> next = plan_import_step(view, request);
     RETURN_IF_ERROR(next);
     if (*next) {
       LOG_INFO("import job {}: step {}", quote_key(request.job().name()),
@@ -122,24 +123,28 @@ Result<void> TableManager::execute_import_step(const proto::ImportRequest& reque
   } else if (request.step() != proto::ImportRequest::QUERY) {
     return make_error(ErrorCode::overloaded, "a topology change is being committed");
   }
-  reply = describe_import(*log_.get_topology(), request);
+  view.topology = log_.get_topology();
+  reply = describe_import(view, request);
   return {};
 }
 
+Result<void> TableManager::append_restore_state(proto::RestoreState state) {
+  if (state.is_complete() && state.first_version() == 0) state.set_first_version(log_.get_commit_point().version);
+  return change_topology([&](proto::Topology& next) {
+    *next.mutable_restore() = std::move(state);
+    return Result<void>();
+  });
+}
+
 Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {
+  return change_topology([&](proto::Topology& next) { return plan_admin_request(create_view(), request, next); });
+}
+
+Result<void> TableManager::change_topology(const std::function<Result<void>(proto::Topology&)>& apply_change) {
   if (!log_.can_change_topology()) return make_error(ErrorCode::overloaded, "a topology change is being committed");
   committed_topology_ = log_.get_topology();
   proto::Topology next = *committed_topology_;
-  if (request.has_restore()) {
-    proto::RestoreState& state = *next.mutable_restore();
-    state.set_backup_id(request.restore().backup_id());
-    state.set_backup_version(request.restore().backup_version());
-    state.set_is_complete(request.restore().step() == proto::AdminRequest::Restore::FINISH);
-    if (state.is_complete()) state.set_first_version(log_.get_commit_point().version);
-    state.set_session_sequence_floor(request.restore().session_sequence_floor());
-  } else {
-    RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
-  }
+  RETURN_IF_ERROR(apply_change(next));
   if (next.SerializeAsString() != committed_topology_->SerializeAsString()) log_.append_topology(std::move(next));
   return {};
 }

@@ -48,6 +48,7 @@ class TableManager {
   // As in Administration.
   Result<void> execute_import_step(const proto::ImportRequest& request, const PublicationSealer& seal_publication,
                                    proto::ImportReply& reply);
+  Result<void> append_restore_state(proto::RestoreState state);
 
  private:
   std::int64_t get_committed_offset() const { return static_cast<std::int64_t>(log_.get_committed_bytes()); }
@@ -56,6 +57,7 @@ class TableManager {
   auto bind_to_loop(Method method);
   // The servers as last summarized, with the newest topology.
   ClusterView create_view() const;
+  Result<void> change_topology(const std::function<Result<void>(proto::Topology&)>& apply_change);
   void send_snapshot();
   void trim_log(const Plan& plan);
   void execute_plan(Plan plan);

@@ -226,12 +226,10 @@ TEST_F(LeaseTableTest, RestoreEndsLeasesAndSkipsIds) {
   table = LeaseTable();
   table.finish_load();
 
-  std::string rows;
-  visit_mutations(mutations,
-                  [&](const Mutation& mutation) { append_restored_row(rows, mutation.key, mutation.operand); });
-  for (ByteReader reader(rows); !reader.is_at_end();) {
-    table.replay_mutation({MutationType::set, reader.read_string(), reader.read_string()}, 20);
-  }
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    const std::string value = convert_restored_lease_row(mutation.key, mutation.operand, kMinSkippedCount);
+    table.replay_mutation({MutationType::set, mutation.key, value}, 20);
+  });
 
   EXPECT_FALSE(table.find_lease(lease_id)->is_live());
   EXPECT_GT(open_lease(2, 21), lease_id + 1'000'000'000);

@@ -195,7 +195,7 @@ TEST_F(ResolverTest, SequenceReusedBeforeUpgradeHasOutcomeOfLaterCommit) {
   const std::uint64_t lost_sequence =
       decide_request(lost_resolver, make_request(Request::OPEN_SESSION, "a", 0)).first_sequence();
   ASSERT_FALSE(commit_write(1, open_session(0)).has_error());
-  resolver.set_session_sequence_floor(kSessionSequenceBase + (std::uint64_t{1} << 52));
+  resolver.set_session_floors({.session_sequence_floor = kSessionSequenceBase + (std::uint64_t{1} << 52)});
   const bool is_committed =
       !decide_request(resolver, make_request(Request::GET_OUTCOME, "a", lost_sequence)).has_error();
   EXPECT_TRUE(is_committed);

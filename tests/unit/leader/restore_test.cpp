@@ -31,11 +31,11 @@ std::string_view get_result_name(const Result<void>& result) {
 class RestoreTest : public testing::Test {
  protected:
   std::string_view execute_step(const proto::CommitRequest& request, bool is_loading_clients = false) {
-    return get_result_name(
-        execute_restore_step(view_request(request), state, is_loading_clients, leader, [&](const RestoreState& next) {
-          state = next;
-          return Result<void>();
-        }));
+    return get_result_name(execute_restore_step(view_request(request), state, is_loading_clients, leader, replay,
+                                                [&](const RestoreState& next) {
+                                                  state = next;
+                                                  return Result<void>();
+                                                }));
   }
 
   Version commit_batch() {
@@ -48,6 +48,7 @@ class RestoreTest : public testing::Test {
   LeaderOptions options;
   Resolver leader{options, kBase};
   Resolver standby{options, kBase};
+  ArchiveReplay replay{leader};
   RestoreState state;
   std::uint64_t last_index = kBase.index;
 };

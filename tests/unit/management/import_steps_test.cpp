@@ -56,7 +56,7 @@ class ImportStepsTest : public testing::Test {
 
   void expect_even_placement(int part_count, double tolerance) {
     std::map<std::string, double> key_counts;
-    const proto::ImportReply state = describe_import(*view_.topology, request_);
+    const proto::ImportReply state = describe_import(view_, request_);
     for (const proto::ImportShard& shard : state.shards()) {
       if (shard.begin() == "p/" || shard.end() == "p0") continue;
       std::set<std::string> zones;
@@ -109,7 +109,7 @@ TEST_F(ImportStepsTest, PublicationNeedsAllPartsTheirRowsAndCurrentReplicas) {
   execute_step(Request::RESERVE);
   begin_part(0);
   const RowTotals totals{.row_count = 2, .checksum = 7};
-  const std::uint64_t layout_hash = describe_import(*view_.topology, request_).layout_hash();
+  const std::uint64_t layout_hash = describe_import(view_, request_).layout_hash();
   const auto publish_job = [&](std::uint64_t hash, const RowTotals& shard_totals) {
     request_.set_layout_hash(hash);
     request_.set_shard_totals(encode_shard_totals({&shard_totals, 1}));
@@ -139,7 +139,7 @@ TEST_F(ImportStepsTest, SystemRowsAreImportedOnlyDuringRestore) {
   EXPECT_EQ(execute_step(Request::RESERVE), "changed");
   begin_part(0);
   execute_step(Request::FINISH_PART);
-  request_.set_layout_hash(describe_import(*view_.topology, request_).layout_hash());
+  request_.set_layout_hash(describe_import(view_, request_).layout_hash());
   request_.set_shard_totals(encode_shard_totals(std::vector<RowTotals>(1)));
   set_restore_state(/*is_complete=*/true);
   EXPECT_EQ(execute_step(Request::PUBLISH), "invalid_argument");
@@ -151,6 +151,44 @@ TEST_F(ImportStepsTest, RangeIsNotReservedWhileReplicaIsDown) {
   create_cluster(3, 1);
   view_.servers["table-1"].outage_duration = view_.options.connection_timeout;
   EXPECT_EQ(execute_step(Request::RESERVE), "unavailable");
+}
+
+TEST_F(ImportStepsTest, OnlyOneAbsentReplicaIsOmitted) {
+  create_cluster(3, 1);
+  view_.servers["table-1"].outage_duration = view_.servers["table-2"].outage_duration = 10s;
+  EXPECT_EQ(execute_step(Request::RESERVE), "unavailable");
+  view_.servers.erase("table-2");
+  ASSERT_EQ(execute_step(Request::RESERVE), "changed");
+  EXPECT_THAT(describe_import(view_, request_).shards(0).servers(), testing::ElementsAre("table-0", "table-2"));
+}
+
+TEST_F(ImportStepsTest, PartIsSpreadOverTwoZonesWhileThirdIsDown) {
+  create_cluster(12, 1);
+  for (int index = 0; index < 12; index += 3) view_.servers[fmt::format("table-{}", index)].outage_duration = 10s;
+  execute_step(Request::RESERVE);
+  begin_part(0);
+  std::set<std::string> names;
+  const proto::ImportReply state = describe_import(view_, request_);
+  for (const proto::ImportShard& shard : state.shards()) {
+    ASSERT_EQ(shard.servers_size(), 2);
+    EXPECT_NE(find_server(*view_.topology, shard.servers(0))->zone(),
+              find_server(*view_.topology, shard.servers(1))->zone());
+    names.insert(shard.servers().begin(), shard.servers().end());
+  }
+  EXPECT_EQ(names.size(), 8);
+  for (const proto::Shard& shard : view_.topology->shards()) EXPECT_THAT(shard.incoming(), testing::IsSubsetOf(names));
+}
+
+TEST_F(ImportStepsTest, LostSystemRowsAreImportedIntoLiveCluster) {
+  create_cluster(3, 1);
+  request_.mutable_job()->set_begin(std::string(kSystemKeyBegin));
+  request_.mutable_job()->set_end(std::string(kKeySpaceEnd));
+  EXPECT_EQ(execute_step(Request::RESERVE), "invalid_argument");
+  const auto topology = std::make_shared<proto::Topology>(*view_.topology);
+  topology->mutable_shards()->rbegin()->clear_replicas();
+  topology->mutable_shards()->rbegin()->set_is_lost(true);
+  view_.topology = topology;
+  EXPECT_EQ(execute_step(Request::RESERVE), "changed");
 }
 
 }  // namespace

@@ -1,0 +1,220 @@
+#include "backup/archive_follower.h"
+
+#include <deque>
+#include <thread>
+
+#include "archive/manifest.h"
+#include "archive/timestamps.h"
+#include "backup/system_rows.h"
+#include "client/error_classes.h"
+
+namespace tillerkv {
+namespace {
+
+// A request ends with the first batch that takes it past this size. Any batch fits in kMaxPackedListBytes.
+constexpr std::size_t kTargetRequestBytes = std::size_t{512} << 10;
+constexpr std::size_t kMaxPendingRequestCount = 8;
+constexpr Duration kPollInterval = 100ms;
+// An idle follower rewrites the cursor, which updates the leader's lag metric and detects the promotion.
+constexpr Duration kHeartbeatInterval = 500ms;
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kReportInterval = 10s;
+
+bool is_permanent(ErrorCode code) {
+  return client::is_request_error(code) || code == ErrorCode::corruption || code == ErrorCode::protocol_error ||
+         code == ErrorCode::wrong_cluster || code == ErrorCode::closed;
+}
+
+proto::CursorCondition create_condition(const StandbyPosition& position) {
+  proto::CursorCondition condition;
+  condition.set_cursor_version(position.cursor.version());
+  condition.set_read_version(position.read_version);
+  return condition;
+}
+
+// Replays from one position. After an error or an import, the position must be read again.
+class Follower {
+ public:
+  Follower(const Database& database, const ArchiveReader& archive, const TransferOptions& options,
+           const StandbyPosition& position)
+      : database_(database),
+        client_(database, options.request_timeout),
+        archive_(archive),
+        options_(options),
+        skipped_count_(position.state.skipped_count),
+        cursor_(position.cursor),
+        condition_(create_condition(position)),
+        sessions_(position.cursor.max_session_end()) {}
+
+  // Succeeds after an import.
+  Result<void> replay_archive() {
+    while (true) {
+      const Result<ArchiveSummary> summary = archive_.refresh_summary();
+      RETURN_IF_ERROR(summary);
+      const std::vector<RestorableInterval>& intervals = summary->intervals;
+      const auto interval =
+          std::ranges::upper_bound(intervals, cursor_.version(), {}, &RestorableInterval::max_version);
+      if (interval == intervals.end()) {
+        RETURN_IF_ERROR(wait_for_commits(*summary));
+        continue;
+      }
+      if (!can_replay(*summary, *interval)) return reload_all_rows(intervals.back());
+      const Result<void> result =
+          archive_.read_commits(get_whole_key_space(), cursor_.version(), interval->max_version, OutsideMutations::none,
+                                std::bind_front(&Follower::add_commit, this));
+      if (imported_range_) return import_range(*imported_range_, cursor_.version() + 1);
+      RETURN_IF_ERROR(result);
+      cursor_.set_version(interval->max_version);
+      cursor_.set_time_ms(interval->max_time_ms);
+      RETURN_IF_ERROR(send_mutations(kMaxPendingRequestCount));
+    }
+  }
+
+ private:
+  bool can_replay(const ArchiveSummary& summary, const RestorableInterval& interval) const {
+    return interval.min_version <= cursor_.version() + 1 &&
+           std::ranges::any_of(summary.log_intervals, [&](const LogInterval& log) {
+             return log.after_version <= cursor_.version() && interval.max_version <= log.last_version;
+           });
+  }
+
+  Result<void> wait_for_commits(const ArchiveSummary& summary) {
+    RETURN_IF_ERROR(wait_for_replies(0));
+    std::this_thread::sleep_for(kPollInterval);
+    if (std::chrono::steady_clock::now() - send_time_ < kHeartbeatInterval) return {};
+    if (!summary.intervals.empty() && summary.intervals.back().max_version == cursor_.version()) {
+      cursor_.set_time_ms(summary.intervals.back().max_time_ms);
+    }
+    return send_mutations(0);
+  }
+
+  // Stops the read at an import, with the cursor directly before it.
+  Result<void> add_commit(const ArchivedCommit& commit) {
+    if (commit.is_import) {
+      visit_mutations(commit.mutations, [this](const Mutation& mutation) {
+        if (!imported_range_) imported_range_ = {.begin = std::string(mutation.key)};
+        imported_range_->end = mutation.operand;
+      });
+      cursor_.set_version(commit.version - 1);
+      return make_error(ErrorCode::cancelled, "version {} is an import", commit.version);
+    }
+    visit_mutations(commit.mutations, [this](const Mutation& mutation) {
+      if (mutation.type == MutationType::set) sessions_.add_row(mutation.key, mutation.operand);
+      append_converted_mutation(mutations_, mutation, skipped_count_);
+    });
+    cursor_.set_version(commit.version);
+    cursor_.set_time_ms(commit.commit_time_ms);
+    if (!commit.ends_batch || mutations_.size() < kTargetRequestBytes) return {};
+    return send_mutations(kMaxPendingRequestCount);
+  }
+
+  Result<void> send_mutations(std::size_t max_pending_count) {
+    proto::CommitRequest request = create_restore_request(proto::AdminRequest::Restore::REPLAY);
+    request.set_mutations(mutations_);
+    mutations_.clear();
+    cursor_.set_max_session_end(sessions_.get_max_session_end());
+    *request.mutable_admin()->mutable_restore()->mutable_cursor() = cursor_;
+    *request.mutable_admin()->mutable_cursor_condition() =
+        std::exchange(condition_, create_condition({.cursor = cursor_}));
+    replies_.push_back(client_.send_commit(std::move(request)));
+    send_time_ = std::chrono::steady_clock::now();
+    if (send_time_ >= report_time_ + kReportInterval) {
+      report_time_ = send_time_;
+      options_.report_progress(
+          fmt::format("replaying version {} of {}", cursor_.version(), format_time(cursor_.time_ms())));
+    }
+    return wait_for_replies(max_pending_count);
+  }
+
+  Result<void> wait_for_replies(std::size_t max_pending_count) {
+    for (; !replies_.empty() && (replies_.size() > max_pending_count || replies_.front().await_ready());
+         replies_.pop_front()) {
+      RETURN_IF_ERROR(replies_.front().wait());
+    }
+    return {};
+  }
+
+  // The cluster keeps its rows, and can be promoted, until the import replaces them in one commit.
+  Result<void> reload_all_rows(const RestorableInterval& interval) {
+    Result<proto::ImportReply> imports = query_imports(client_, get_standby_job_name()).wait();
+    RETURN_IF_ERROR(imports);
+    const proto::ImportJob& job = imports->job();
+    const Version begun_version = is_job_active(job) && !job.parts().empty() ? job.parts(0).fingerprint() : 0;
+    const bool is_resumed = begun_version >= interval.min_version && get_job_range(job) == get_whole_key_space();
+    options_.report_progress(
+        fmt::format("the archive cannot restore version {}, so all rows are loaded again", cursor_.version() + 1));
+    return import_range(get_whole_key_space(), is_resumed ? begun_version : interval.max_version);
+  }
+
+  Result<void> import_range(const KeyRange& range, Version version) {
+    // The new job hides the previous one, whose publication may be the only record of the cursor.
+    RETURN_IF_ERROR(send_mutations(0));
+    Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(range, version);
+    RETURN_IF_ERROR(partitions);
+    if (const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions); !lost_ranges.empty()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "version {} of the archive lacks the lost range {}, so the standby cluster stays at version {}",
+                        version, quote_range(lost_ranges.front()), cursor_.version());
+    }
+    const RangeReader read_range = create_range_reader(archive_, version);
+    const Result<RowLayout> layout = scan_partitions(sessions_.observe_rows(read_range), *partitions, options_);
+    RETURN_IF_ERROR(layout);
+
+    const Result<StandbyPosition> position = read_standby_position(client_);
+    RETURN_IF_ERROR(position);
+    if (position->cursor.version() != cursor_.version()) return {};
+    const ImportPlan plan{.job_name = get_standby_job_name(),
+                          .replaces_rows = true,
+                          .fingerprint = version,
+                          .cursor_condition = create_condition(*position)};
+    RETURN_IF_ERROR(abort_outdated_job(database_, plan, options_.request_timeout));
+    proto::StandbyCursor cursor;
+    cursor.set_version(version);
+    cursor.set_max_session_end(sessions_.get_max_session_end());
+    RETURN_IF_ERROR(
+        import_rows(database_, plan, convert_system_rows(read_range, skipped_count_, cursor), *layout, options_));
+    return {};
+  }
+
+  const Database& database_;
+  client::RawClient client_;
+  const ArchiveReader& archive_;
+  const TransferOptions& options_;
+  std::uint64_t skipped_count_;
+  proto::StandbyCursor cursor_;       // After mutations_.
+  proto::CursorCondition condition_;  // Names the cursor before mutations_.
+  std::string mutations_;
+  std::optional<KeyRange> imported_range_;
+  SessionEndTracker sessions_;
+  std::deque<Future<proto::CommitReply>> replies_;
+  Instant send_time_;
+  Instant report_time_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace
+
+Result<proto::StandbyCursor> follow_archive(const Database& database, const ArchiveReader& archive,
+                                            const TransferOptions& options) {
+  const std::uint64_t backup_id = archive.get_summary().backup_id;
+  Result<void> result;
+  for (Instant report_time;;) {
+    const Result<StandbyPosition> position = read_standby_position({database, options.request_timeout});
+    if (!position && is_permanent(position.error().code)) return std::unexpected(position.error());
+    if (position && position->state.backup_id != backup_id) {
+      return make_error(ErrorCode::invalid_argument, "the cluster follows backup {:016x}, not backup {:016x}",
+                        position->state.backup_id, backup_id);
+    }
+    // The promotion also explains any error of the last attempt.
+    if (position && !position->state.is_standby) return position->cursor;
+    if (!result && is_permanent(result.error().code)) return std::unexpected(std::move(result.error()));
+    if (const Instant now = std::chrono::steady_clock::now(); !result && now >= report_time) {
+      report_time = now + kReportInterval;
+      options.report_progress("retrying: " + result.error().message);
+    }
+    result =
+        position ? Follower(database, archive, options, *position).replay_archive() : std::unexpected(position.error());
+    if (!result) std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,168 @@
+#include "backup/lost_shard_restore.h"
+
+#include <xxhash.h>
+
+#include <ranges>
+
+#include "backup/later_commits.h"
+#include "backup/mutation_overlay.h"
+#include "client/feed/log_page.h"
+
+namespace tillerkv {
+namespace {
+
+struct RangePlan {
+  RestoredRange restored;
+  MutationOverlay overlay;  // The commits after the backup_version.
+  RowLayout layout;
+
+  RangeReader create_reader(const ArchiveReader& archive) const {
+    return std::bind_front(&MutationOverlay::read_rows, &overlay,
+                           create_range_reader(archive, restored.result.backup_version));
+  }
+};
+
+// Returns a late version at which the archive holds `range`. Its copies from after the loss lack the rows.
+Result<Version> find_intact_version(const ArchiveReader& archive, const KeyRange& range) {
+  const auto is_intact = [&](Version version) {
+    const Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, version);
+    return partitions && list_lost_partitions(*partitions).empty();
+  };
+  const ArchiveSummary summary = archive.get_summary();
+  for (const RestorableInterval& interval : std::views::reverse(summary.intervals)) {
+    if (is_intact(interval.max_version)) return interval.max_version;
+    if (!is_intact(interval.min_version)) continue;
+    return *std::ranges::partition_point(std::views::iota(interval.min_version, interval.max_version + 1), is_intact) -
+           1;
+  }
+  return make_error(ErrorCode::invalid_argument, "no restorable version of backup {:016x} holds the lost range {}",
+                    summary.backup_id, quote_range(range));
+}
+
+// A lost range rejects writes, so its rows at `live_version` are those at its loss.
+Result<void> read_later_mutations(const client::RawClient& client, const ArchiveReader& archive, Version live_version,
+                                  RangePlan& plan) {
+  const KeyRange& range = plan.restored.range;
+  std::vector<LogInterval>& missing_versions = plan.restored.missing_versions;
+  const auto add_commit = [&](Version version, std::string_view mutations, bool is_import) {
+    // The log holds only the clear_range of an import.
+    if (is_import) missing_versions.push_back({version - 1, version});
+    visit_mutations(mutations, std::bind_front(&MutationOverlay::add_mutation, &plan.overlay));
+  };
+  const auto read_archive = [&](const LogInterval& versions) {
+    return archive.read_commits(range, versions.after_version, versions.last_version, OutsideMutations::none,
+                                [&](const ArchivedCommit& commit) {
+                                  add_commit(commit.version, commit.mutations, commit.is_import);
+                                  return Result<void>();
+                                });
+  };
+  const auto read_live_log = [&](const LogInterval& versions) -> Result<Version> {
+    Result<client::LogPage> page =
+        client::read_log_page(client, {range, versions.after_version, versions.last_version}).wait();
+    RETURN_IF_ERROR(page);
+    for (const LogRecordPtr& record : page->records) {
+      record->visit_entries([&](Version version, std::string_view mutations) {
+        if (version > versions.after_version) add_commit(version, mutations, record->find_publication() != nullptr);
+      });
+    }
+    return page->version;
+  };
+  Result<std::vector<LogInterval>> gaps = read_later_commits(
+      client, archive, {plan.restored.result.backup_version, live_version}, {read_archive, read_live_log});
+  RETURN_IF_ERROR(gaps);
+  missing_versions.insert(missing_versions.end(), gaps->begin(), gaps->end());
+  std::ranges::sort(missing_versions, {}, &LogInterval::after_version);
+  return {};
+}
+
+Result<void> check_missing_versions(const RestoredRange& restored, bool allows_gaps) {
+  const bool has_system_rows = restored.range.end > kSystemKeyBegin;
+  if (restored.missing_versions.empty() || (allows_gaps && !has_system_rows)) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "neither the backup nor the live log holds the writes of {} to the lost range {}. Nothing was "
+                    "changed; {}",
+                    describe_versions(restored.missing_versions), quote_range(restored.range),
+                    has_system_rows ? "the range holds outcomes and sessions, so a commit could apply twice: do a full "
+                                      "restore into a new cluster"
+                                    : "to restore the range without them, add --force");
+}
+
+Result<void> plan_range(const client::RawClient& client, const ArchiveReader& archive, bool allows_gaps,
+                        const TransferOptions& options, RangePlan& plan) {
+  const Result<Version> backup_version = find_intact_version(archive, plan.restored.range);
+  RETURN_IF_ERROR(backup_version);
+  plan.restored.result.backup_version = *backup_version;
+  const Result<Version> live_version = client.confirm_version().wait();
+  RETURN_IF_ERROR(live_version);
+  if (is_own_backup(client, archive.get_summary())) {
+    RETURN_IF_ERROR(read_later_mutations(client, archive, *live_version, plan));
+  } else {
+    plan.restored.missing_versions = {{*backup_version, *live_version}};
+  }
+  RETURN_IF_ERROR(check_missing_versions(plan.restored, allows_gaps));
+  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(plan.restored.range, *backup_version);
+  RETURN_IF_ERROR(partitions);
+  Result<RowLayout> layout = scan_partitions(plan.create_reader(archive), *partitions, options);
+  RETURN_IF_ERROR(layout);
+  plan.layout = std::move(*layout);
+  plan.restored.result.totals = plan.layout.sum_totals();
+  return {};
+}
+
+// Equal for two plans with the same sorted runs. Their backup_versions may differ, since both replay to the loss.
+std::uint64_t compute_fingerprint(const RangePlan& plan) {
+  std::string input = describe_versions(plan.restored.missing_versions);
+  append_string(input, plan.restored.range.begin);
+  for (const RowLayout::Block& block : plan.layout.blocks) append_string(input, block.range.end);
+  return XXH3_64bits(input.data(), input.size());
+}
+
+Result<Version> import_range(const Database& database, const ArchiveReader& archive, const RangePlan& plan,
+                             const TransferOptions& options) {
+  const client::RawClient client(database, options.request_timeout);
+  const KeyRange& range = plan.restored.range;
+  const ImportPlan import{
+      .job_name = get_lost_shard_job_name(), .replaces_rows = true, .fingerprint = compute_fingerprint(plan)};
+  RETURN_IF_ERROR(abort_outdated_job(database, import, options.request_timeout));
+  // Another command may have refilled the range, and clients may have written to it since.
+  const auto check_range_is_lost = [&] -> Result<void> {
+    Result<std::vector<KeyRange>> readable_ranges = list_readable_ranges(client, range).wait();
+    RETURN_IF_ERROR(readable_ranges);
+    if (readable_ranges->empty()) return {};
+    return make_error(ErrorCode::invalid_argument, "the range {} is no longer lost",
+                      quote_range(readable_ranges->front()));
+  };
+  return import_rows(database, import, plan.create_reader(archive), plan.layout, options, check_range_is_lost);
+}
+
+}  // namespace
+
+std::string get_lost_shard_job_name() { return derive_job_name("lost-shards", {}); }
+
+Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const ArchiveReader& archive,
+                                                       bool allows_gaps, const TransferOptions& options) {
+  const client::RawClient client(database, options.request_timeout);
+  const Result<proto::ImportReply> imports = query_imports(client).wait();
+  RETURN_IF_ERROR(imports);
+  // The backup of an earlier release does not identify its cluster, so every later version counts as missing.
+  if (const ArchiveSummary summary = archive.get_summary();
+      summary.instance_id != 0 && !is_own_backup(client, summary)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "backup {:016x} is of another cluster, {}; to load its rows, use --prefix", summary.backup_id,
+                      quote_key(summary.cluster_id));
+  }
+  std::vector<RangePlan> plans;
+  for (const proto::KeyRange& range : imports->lost_ranges()) {
+    plans.push_back({.restored = {.range = {range.begin(), range.end()}}});
+    RETURN_IF_ERROR(plan_range(client, archive, allows_gaps, options, plans.back()));
+  }
+  std::vector<RestoredRange> restored_ranges;
+  for (const RangePlan& plan : plans) {
+    const Result<Version> version = import_range(database, archive, plan, options);
+    RETURN_IF_ERROR(version);
+    restored_ranges.emplace_back(plan.restored).result.version = *version;
+  }
+  return restored_ranges;
+}
+
+}  // namespace tillerkv

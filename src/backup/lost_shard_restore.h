@@ -1,0 +1,22 @@
+// Recreates the shards of a live cluster that have no replica left.
+#pragma once
+
+#include "backup/restore.h"
+
+namespace tillerkv {
+
+struct RestoredRange {
+  KeyRange range;
+  RestoreResult result;  // The live log or the archive's has supplied the commits after its backup_version.
+  std::vector<LogInterval> missing_versions;  // Their writes to the range are lost.
+};
+
+// The ranges are imported in turn, each under this name.
+std::string get_lost_shard_job_name();
+
+// Imports each lost range as it was when it was lost. Unless `allows_gaps`, it changes nothing if versions are missing
+// for any range. Missing versions of system rows always fail.
+Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const ArchiveReader& archive,
+                                                       bool allows_gaps, const TransferOptions& options);
+
+}  // namespace tillerkv

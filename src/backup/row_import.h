@@ -1,0 +1,55 @@
+// The two passes of every restore: the first reads and checks the rows, and the second imports them.
+#pragma once
+
+#include <span>
+
+#include "archive/archive_reader.h"
+#include "import/import.h"
+
+namespace tillerkv {
+
+// Visits the rows of a range in key order, the same in every call. Thread-safe.
+using RangeReader = std::function<Result<void>(const KeyRange&, const ArchiveReader::RowVisitor&)>;
+
+// `archive` must outlive the result.
+RangeReader create_range_reader(const ArchiveReader& archive, Version version);
+
+// One of several processes that restore one backup. It takes every partition whose index modulo `count` is `index`.
+struct RestorePart {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+};
+
+// The result of the first pass.
+struct RowLayout {
+  // In the part, a block is one sorted run. Elsewhere it is a partition, with the archive's estimate of its size.
+  struct Block {
+    KeyRange range;
+    TransferTotals totals;
+    bool is_in_part = true;
+  };
+
+  RestorePart part;
+  std::vector<Block> blocks;  // Ascending and adjacent.
+
+  TransferTotals sum_totals() const;
+};
+
+// Reads the partitions of `part`, in key order if options.thread_count is 1.
+Result<RowLayout> scan_partitions(const RangeReader& read_range, std::span<const ArchivePartition> partitions,
+                                  TransferOptions options, const RestorePart& part = {});
+
+// Replaces the rows in the range of `layout`. `plan` supplies only job_name, fingerprint, replaces_rows and
+// cursor_condition. `check_reservation` runs once the range rejects writes, and aborts the job by invalid_argument.
+// Returns ImportResult::version.
+Result<Version> import_rows(const Database& database, ImportPlan plan, const RangeReader& read_range,
+                            const RowLayout& layout, const TransferOptions& options,
+                            const std::function<Result<void>()>& check_reservation = {});
+
+// Aborts the active job with the name of `plan`, unless it can be resumed with the plan's fingerprint.
+Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan, Duration timeout);
+
+// Returns the ascending ranges that the archive's cluster had lost.
+std::vector<KeyRange> list_lost_partitions(std::span<const ArchivePartition> partitions);
+
+}  // namespace tillerkv

@@ -1,0 +1,24 @@
+// The position of a standby cluster in its archive, and its promotion. Both need the admin role.
+#pragma once
+
+#include "backup/restore.h"
+
+namespace tillerkv {
+
+struct StandbyPosition {
+  RestoreState state;
+  proto::StandbyCursor cursor;  // Requires state.is_complete.
+  Version read_version = 0;     // As in proto::CursorCondition.
+};
+
+// The name of each import by a follower. Its fingerprint is the archive's version, to which its publication moves the
+// cursor.
+std::string get_standby_job_name();
+
+Result<StandbyPosition> read_standby_position(const client::RawClient& client);
+
+// Waits briefly for the follower to catch up, fences it, and lets the cluster serve clients. Returns the final cursor.
+// Repeating it changes nothing.
+Result<proto::StandbyCursor> promote_standby(const Database& database, const TransferOptions& options);
+
+}  // namespace tillerkv

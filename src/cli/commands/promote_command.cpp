@@ -1,0 +1,33 @@
+#include "archive/timestamps.h"
+#include "backup/standby_cluster.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/transfer_options.h"
+
+namespace tillerkv::cli {
+namespace {
+
+Result<ExitCode> run_promote(const TransferArguments& arguments, bool is_json) {
+  Result<Database> database = connect_client(arguments.client);
+  RETURN_IF_ERROR(database);
+  const Result<proto::StandbyCursor> cursor = promote_standby(*database, get_transfer_options(arguments));
+  RETURN_IF_ERROR(cursor);
+  const bool has_time = cursor->time_ms() != 0;
+  print_result(is_json,
+               {{"backup_version", cursor->version()},
+                {"backup_time", has_time ? Json(format_time(cursor->time_ms())) : Json()}},
+               fmt::format("the cluster is promoted, and holds the archive's commits through version {}{}",
+                           cursor->version(), has_time ? " of " + format_time(cursor->time_ms()) : ""));
+  return ExitCode::success;
+}
+
+}  // namespace
+
+void add_promote_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("promote", "Let a standby cluster accept commits; stop the original cluster first");
+  const auto arguments = std::make_shared<TransferArguments>();
+  add_client_options(command, arguments->client);
+  set_action(command, [arguments](bool is_json) { return run_promote(*arguments, is_json); });
+}
+
+}  // namespace tillerkv::cli
