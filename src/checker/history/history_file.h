@@ -1,6 +1,6 @@
 // The history file: the line "tillerkv-history 1", then frames. A frame is a type byte and a length-prefixed payload;
-// the types are 'E' (event), 'R' (committed record), 'F' (failure of the recording) and 'Z' (end of the file).
-// Integers are LEB128.
+// the types are 'E' (event), 'R' (committed record), 'L' (lease fact), 'C' (batch of a change feed), 'F' (failure of
+// the recording) and 'Z' (end of the file). Integers are LEB128.
 #pragma once
 
 #include <istream>

@@ -4,6 +4,7 @@
 
 #include "checker/workload/actor.h"
 #include "checker/workload/engines.h"
+#include "checker/workload/queues.h"
 
 namespace tillerkv::checker {
 namespace {
@@ -20,6 +21,8 @@ Future<void> Actions::execute_random_action() {
     return run_actor(recorder_, game_, options_, create_client_id());
   if (options_.watch_percent != 0 && recorder_.draw_below(100) < options_.watch_percent) return watch_counter();
   if (options_.deletion_percent != 0 && recorder_.draw_below(100) < options_.deletion_percent) return delete_client();
+  if (options_.queue_percent != 0 && recorder_.draw_below(100) < options_.queue_percent)
+    return run_queue(recorder_, options_);
   const std::uint64_t percentile = recorder_.draw_below(100);
   if (percentile < 3) return use_sessions();
   if (percentile < 5) return mix_session_calls();
@@ -37,6 +40,7 @@ Future<void> Actions::execute_transaction(const Source& source) {
   if (percentile < 1)
     return recorder_.commit_transaction(source, "hold_open", std::bind_front(&Game::hold_open, &game_));
   if (percentile < 10) return execute_body("read_only", &Game::read_players);
+  if (percentile < 14) return execute_body("control_conflicts", &Game::control_conflicts);
   if (percentile < 25) return execute_body("mix", &Game::mix_operations);
   if (percentile < 40) return execute_body("toggle_seat", &Game::toggle_seat);
   if (percentile < 55) return execute_body("increment", &Game::increment_counter);

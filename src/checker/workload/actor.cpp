@@ -60,6 +60,7 @@ class Actor {
     if (percentile < 2) return {"empty", [](RecordedTransaction&) -> Future<void> { co_return {}; }};
     if (percentile < 7) return {"throw", std::bind_front(&Game::throw_after_operations, &game_)};
     if (percentile < 20) return {"read_only", std::bind_front(&Game::read_players, &game_)};
+    if (percentile < 25) return {"control_conflicts", std::bind_front(&Game::control_conflicts, &game_)};
     if (percentile < 50) return {"mix", std::bind_front(&Game::mix_operations, &game_)};
     if (percentile < 58) return {"toggle_seat", std::bind_front(&Game::toggle_seat, &game_)};
     if (percentile < 73) return {"increment", std::bind_front(&Game::increment_counter, &game_)};

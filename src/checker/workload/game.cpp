@@ -200,6 +200,24 @@ Future<void> Game::throw_after_operations(RecordedTransaction& transaction) {
   throw std::runtime_error("the function has failed");
 }
 
+Future<void> Game::control_conflicts(RecordedTransaction& transaction) {
+  // The other reads must hold only at the snapshot, like those of an abandoned transaction.
+  Event unprotected{.invocation = options_.get_time(), .label = "read_without_conflict"};
+  std::vector<Operation> reads;
+  for (std::uint64_t count = 1 + recorder_.draw_below(3); count > 0; --count) {
+    AWAIT_OR_RETURN(read, transaction.read_without_conflict(draw_read(draw_player())));
+    reads.push_back(std::move(read));
+  }
+  for (const Operation& read : reads) {
+    recorder_.draw_one_in(2) ? transaction.protect_read(read) : unprotected.operations.append_operation(read);
+  }
+  unprotected.snapshot_version = transaction.get_transaction().get_snapshot_version();
+  // The reads of an actor's cached session have no common version.
+  if (actor_player_.empty()) recorder_.finish_event(std::move(unprotected), Outcome::abandoned);
+  write_randomly(transaction, draw_player());
+  co_return {};
+}
+
 Future<void> Game::count_call(TransactionBody body, RecordedTransaction& transaction) {
   const Result<void> result = co_await body(transaction);
   if (transaction.has_writes()) transaction.add(draw_call_counter(), 1);

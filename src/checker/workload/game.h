@@ -31,6 +31,8 @@ class Game {
   Future<void> mix_operations(RecordedTransaction& transaction);
   // The same, and then throws an exception.
   Future<void> throw_after_operations(RecordedTransaction& transaction);
+  // Reads without conflicts, adds a conflict range for some of those reads, and writes.
+  Future<void> control_conflicts(RecordedTransaction& transaction);
   // Calls `body`, and counts the call in a row if it has written.
   Future<void> count_call(TransactionBody body, RecordedTransaction& transaction);
   // Reads, waits, reads again, and writes elsewhere.

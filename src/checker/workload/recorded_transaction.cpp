@@ -1,3 +1,4 @@
+#include "checker/history/model_store.h"
 #include "checker/workload/recorder.h"
 
 namespace tillerkv::checker {
@@ -10,9 +11,7 @@ Rows convert_rows(std::vector<KeyValue>& rows) {
   return converted;
 }
 
-}  // namespace
-
-Future<std::vector<Operation>> RecordedReader::read_batch(std::vector<Operation> reads) {
+Future<std::vector<Operation>> execute_reads(Reader reader, std::vector<Operation> reads, ReadOptions options) {
   ReadSet read_set;
   for (const Operation& read : reads) {
     if (read.kind == OperationKind::get) {
@@ -21,7 +20,7 @@ Future<std::vector<Operation>> RecordedReader::read_batch(std::vector<Operation>
       read_set.add_range(read.key, read.end, read.limit, read.is_reverse);
     }
   }
-  AWAIT_OR_RETURN(result, reader_.read(std::move(read_set)));
+  AWAIT_OR_RETURN(result, reader.read(std::move(read_set), options));
   std::size_t value_index = 0;
   std::size_t range_index = 0;
   for (Operation& read : reads) {
@@ -30,9 +29,16 @@ Future<std::vector<Operation>> RecordedReader::read_batch(std::vector<Operation>
     } else {
       read.rows = convert_rows(result.ranges.at(range_index++));
     }
-    operations_.append_operation(read);
   }
   co_return std::move(reads);
+}
+
+}  // namespace
+
+Future<std::vector<Operation>> RecordedReader::read_batch(std::vector<Operation> reads) {
+  AWAIT_OR_RETURN(results, execute_reads(reader_, std::move(reads), {}));
+  for (const Operation& read : results) operations_.append_operation(read);
+  co_return std::move(results);
 }
 
 Future<std::optional<std::string>> RecordedReader::get(std::string key) {
@@ -96,6 +102,17 @@ void RecordedTransaction::set_versionstamped_key(const std::string& prefix, std:
                         .offset = static_cast<std::uint32_t>(prefix.size())};
   std::ignore = transaction_.set_versionstamped_key(write.key, write.offset, *write.value);
   record_write(write);
+}
+
+Future<Operation> RecordedTransaction::read_without_conflict(Operation read) const {
+  AWAIT_OR_RETURN(results, execute_reads(transaction_, {std::move(read)}, {.snapshot = true}));
+  co_return std::move(results.front());
+}
+
+void RecordedTransaction::protect_read(const Operation& read) {
+  const auto [begin, end] = get_key_range(read, 0);
+  std::ignore = transaction_.add_read_conflict_range(begin, end);
+  get_mutable_operations().append_operation(read);
 }
 
 void RecordedTransaction::record_write(const Operation& write) {

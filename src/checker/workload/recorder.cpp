@@ -123,7 +123,8 @@ Outcome Recorder::record_commit(Event event, const Source& source, const Recorde
   if (result) event.version = *result;
   if (outcome == Outcome::reused) event.version = result.error().version;
   // With a known sequence, the conflict may be that of another copy, which had other reads.
-  if (!result && result.error().code == ErrorCode::conflict && event.sequence == 0)
+  if (!result && result.error().code == ErrorCode::conflict && event.sequence == 0 &&
+      !transaction.has_unrecorded_reads())
     event.version = result.error().version;
   // A failed read and a stored outcome have the same code. Only the leader's own decision names the conflict history.
   event.is_too_old = !result && result.error().code == ErrorCode::transaction_too_old &&

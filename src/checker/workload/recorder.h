@@ -45,6 +45,14 @@ class RecordedTransaction : public RecordedReader {
   // Sets the key that consists of `prefix` and the commit version.
   void set_versionstamped_key(const std::string& prefix, std::string value);
 
+  // Executes `read` with ReadOptions::snapshot, and yields it with its result, without recording it.
+  Future<Operation> read_without_conflict(Operation read) const;
+  // Adds the conflict range of such a read. From then on it must hold like any other, and is recorded as one.
+  void protect_read(const Operation& read);
+  // A conflict of the transaction is then not compared with its reads.
+  void mark_unrecorded_reads() { has_unrecorded_reads_ = true; }
+
+  bool has_unrecorded_reads() const { return has_unrecorded_reads_; }
   const Transaction& get_transaction() const { return transaction_; }
   const std::string& get_annotation() const { return annotation_; }
   bool has_writes() const { return read_prefix_bytes_.has_value(); }
@@ -57,6 +65,7 @@ class RecordedTransaction : public RecordedReader {
   Transaction transaction_;
   std::optional<std::size_t> read_prefix_bytes_;
   std::string annotation_;
+  bool has_unrecorded_reads_ = false;
 };
 
 // Fails with a read's error, or with application_error.

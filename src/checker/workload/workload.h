@@ -33,6 +33,8 @@ struct WorkloadOptions {
   std::size_t feed_count = 0;
   // The share of actions that use a client ID, delete it and use it again.
   std::uint64_t deletion_percent = 0;
+  // The share of actions that produce and consume the messages of a queue. Each makes about 15 commits.
+  std::uint64_t queue_percent = 0;
   // An action that arrives while this many are in progress is skipped.
   std::size_t max_concurrency = 256;
   // Stale and explicit snapshots have their own rate and concurrency, so that they continue during an election.

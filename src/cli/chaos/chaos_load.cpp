@@ -69,7 +69,7 @@ Result<std::unique_ptr<RecordedLoad>> RecordedLoad::start_load(const LoadArgumen
     options.actions_per_second /= thread_count;
     options.leaderless_snapshots_per_second /= thread_count;
     options.feed_count = index == 0 ? kFeedCount : 0;
-    options.deletion_percent = 1;
+    options.deletion_percent = options.queue_percent = 1;
     options.get_time = get_history_time;
     worker.workload = std::make_unique<checker::Workload>(*worker.loop, worker.databases, options, worker.history);
     worker.loop->post([&worker] { worker.workload->start_actions(); });

@@ -14,6 +14,7 @@
 #include <set>
 #include <variant>
 
+#include "client/layers/deterministic_queue.h"
 #include "common/keys.h"
 #include "common/logging.h"
 #include "common/result.h"
@@ -51,7 +52,7 @@ std::uint64_t decode_integer(std::string_view bytes) {
   return integer;
 }
 
-std::uint64_t get_unix_time() {
+std::uint64_t read_system_clock() {
   return std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
@@ -71,6 +72,7 @@ bool is_transient(const Error& error) {
 struct QueueConsumer::State {
   ~State() { stop_source.request_stop(); }
 
+  static State& get_state(const QueueConsumer& consumer) { return *consumer.state_; }
   template <typename Function>
   auto run_function(Function& function) const {
     return std::visit([&](const auto& alternative) { return alternative.run(function); }, source);
@@ -99,7 +101,12 @@ struct QueueConsumer::State {
   std::stop_source stop_source{};
   std::stop_callback<std::function<void()>> stop_callback{options.stop_token, [this] { stop_source.request_stop(); }};
   std::atomic<bool> is_fenced = false;
+  std::function<std::uint64_t()> get_unix_time = read_system_clock;
 };
+
+void client::set_queue_clock(const QueueConsumer& consumer, std::function<std::uint64_t()> get_unix_time_ms) {
+  QueueConsumer::State::get_state(consumer).get_unix_time = std::move(get_unix_time_ms);
+}
 
 Future<std::optional<QueueMessage>> QueueConsumer::State::load_message(const Transaction& transaction,
                                                                        KeyValue row) const {
@@ -217,15 +224,22 @@ Result<std::chrono::system_clock::time_point> convert_delivery_time(double unix_
       std::chrono::ceil<milliseconds>(std::chrono::duration<double>(unix_time)));
 }
 
-Result<void> Transaction::enqueue(std::string_view queue, std::string_view value, const EnqueueOptions& options) const {
+Result<void> client::enqueue_with_token(const Transaction& transaction, std::string_view queue, std::string_view value,
+                                        const EnqueueOptions& options, std::uint64_t token) {
   const milliseconds unix_time = std::chrono::ceil<milliseconds>(options.deliver_at.time_since_epoch());
   const std::string time = encode_integer(std::max(unix_time, milliseconds(0)).count(), kTimeBytes);
   const std::string body = encode_integer(0, kCountBytes).append(value);
-  if (!options.message_id) return append_row(make_schedule_prefix(queue) + time, 'v' + body);
-  std::string token(kClaimToken);
-  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(token.data()), kClaimToken.size()) == 1);
-  RETURN_IF_ERROR(set(make_message_key(queue, *options.message_id), time + token + body));
-  return append_row(make_schedule_prefix(queue) + time, 'i' + token + std::string(*options.message_id));
+  if (!options.message_id) return transaction.append_row(make_schedule_prefix(queue) + time, 'v' + body);
+  const std::string token_bytes = encode_integer(token, kClaimToken.size());
+  RETURN_IF_ERROR(transaction.set(make_message_key(queue, *options.message_id), time + token_bytes + body));
+  return transaction.append_row(make_schedule_prefix(queue) + time,
+                                'i' + token_bytes + std::string(*options.message_id));
+}
+
+Result<void> Transaction::enqueue(std::string_view queue, std::string_view value, const EnqueueOptions& options) const {
+  std::uint64_t token = 0;
+  if (options.message_id) CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&token), sizeof(token)) == 1);
+  return client::enqueue_with_token(*this, queue, value, options, token);
 }
 
 Result<void> Transaction::cancel_message(std::string_view queue, std::string_view message_id) const {
@@ -297,7 +311,7 @@ Future<void> QueueConsumer::release_claim(std::string_view claim) const {
     const milliseconds delay = count >= state->options.max_attempts
                                    ? milliseconds(0)
                                    : kFirstRetryDelay * (1 << std::min(count - 1, kMaxRetryDoublings));
-    state->move_message(transaction, key, **message, get_unix_time() + delay.count());
+    state->move_message(transaction, key, **message, state->get_unix_time() + delay.count());
     co_return {};
   };
   Result<void> result = co_await state_->run_function(reschedule_message);

@@ -163,6 +163,7 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
     if (random.draw_bool(0.5)) options.table.log.retention_bytes = random.draw_logarithmic(1, 1'000) * kBlockBytes;
   }
   if (random.draw_bool(0.3)) options.workload.deletion_percent = random.draw_logarithmic(2, 20);
+  if (random.draw_bool(0.2)) options.workload.queue_percent = random.draw_logarithmic(2, 10);
   return options;
 }
 
