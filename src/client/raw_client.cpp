@@ -52,12 +52,4 @@ Future<proto::CommitReply> RawClient::send_commit(proto::CommitRequest request) 
   co_return std::move(*reply->mutable_commit_reply());
 }
 
-Future<void> RawClient::pin_version(Version version) const {
-  const std::shared_ptr<ClientCore> core = database_.owner_->get_core();
-  return core->start_operation<void>([core, version](const Promise<void>& promise) {
-    core->add_pin(version, /*is_urgent=*/true);
-    promise.set_result({});
-  });
-}
-
 }  // namespace tillerkv::client

@@ -24,8 +24,6 @@ class RawClient {
   Future<Version> confirm_version() const;
   // Reads the start of `range`, as far as one reply goes. `limit` is a row count, or 0.
   Future<proto::RangeReply> read_page(Version version, KeyRange range, std::uint32_t limit = 0) const;
-  // Keeps `version` readable until the Database closes.
-  Future<void> pin_version(Version version) const;
 
  private:
   Future<proto::Message> send_request(proto::Message message) const;

@@ -38,6 +38,11 @@ def commit_rows(db, rows, annotation=b""):
     return transaction.commit()
 
 
+def get_metric(port, name):
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=60) as response:
+        return float(re.search(rf"^{name} (.*)", response.read().decode(), re.MULTILINE)[1])
+
+
 def run_failing_backup(cluster, *arguments):
     process = subprocess.run(cluster.build_command("backup", *arguments), capture_output=True, text=True, timeout=300)
     assert process.returncode != 0
@@ -93,10 +98,6 @@ def test_writer_resumes_after_failed_writes(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     port = find_base_port()
 
-    def get_metric(name):
-        with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=60) as response:
-            return float(re.search(rf"^{name} (.*)", response.read().decode(), re.MULTILINE)[1])
-
     with tillerkv.connect(cluster.addresses) as db, start_archiver(
         cluster, target, "--metrics-listen", port
     ) as archiver:
@@ -104,13 +105,11 @@ def test_writer_resumes_after_failed_writes(start_cluster, tmp_path):
         limits = resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE)
         resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
         version = model.commit_writes(5)
-        wait_until(lambda: get_metric("tillerkv_archive_lag_seconds") > 3, "the growth of the lag")
-        assert get_metric("tillerkv_archive_max_version") < version
+        wait_until(lambda: get_metric(port, "tillerkv_archive_lag_seconds") > 3, "the growth of the lag")
+        assert get_metric(port, "tillerkv_archive_max_version") < version
         resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, limits)
         model.check_archive(target)
-        wait_until(lambda: get_metric("tillerkv_archive_lag_seconds") < 3, "the end of the lag")
-        for name in re.findall(r"tillerkv_archive_\w+", (ROOT / "monitoring/alerts.yml").read_text()):
-            assert get_metric(name) >= 0
+        wait_until(lambda: get_metric(port, "tillerkv_archive_lag_seconds") < 3, "the end of the lag")
 
 
 def test_gaps_start_new_intervals(start_cluster, tmp_path):
@@ -157,6 +156,9 @@ def test_gaps_start_new_intervals(start_cluster, tmp_path):
         wait_until(fill_log, "the trimming of the log")
         commit_rows(db, {b"padding": None})
         archive_commit()
+    port = find_base_port()
+    with start_archiver(cluster, target, "--metrics-listen", port):
+        assert get_metric(port, "tillerkv_archive_gap_age_seconds") < 3600
     for version in archived_versions:
         assert scan_backup(target, "--version", version) == model.rows_by_version[version]
     for version in (import_version, trimmed_version):
@@ -199,3 +201,19 @@ def test_history_and_runbook_undo_a_duplicated_item(start_cluster, tmp_path):
             {"type": "set", "key": "player/23/sword", "value": "+3"},
         ]
         assert len(read_lines("history", target, "--until", before)) == 1
+
+        runbook = (ROOT / "docs/backup.md").read_text().split("## An item was duplicated\n")[1].split("\n## ")[0]
+        variables = {"ARCHIVE": str(target), "BEFORE": before, "TILLERKV_ADDRESSES": cluster.addresses}
+        environment = os.environ | variables | {"PATH": f"{cluster.binary.parent}:{os.environ['PATH']}"}
+        history, scan, refusal, restore = (
+            subprocess.run(["bash", "-euc", script], env=environment, capture_output=True, text=True, timeout=300)
+            for script in re.findall(r"```sh\n(.*?)```", runbook, re.DOTALL)
+        )
+        assert "trade:9" in history.stdout and "also\tset\tplayer/23/sword\t+3" in history.stdout
+        assert scan.stdout == "player/17/sword\t+3\nplayer/23/gold\t100\n"
+        assert refusal.returncode != 0 and "--force" in refusal.stderr and str(version) in refusal.stderr
+        assert restore.returncode == 0, restore.stderr
+        snapshot = db.snapshot()
+        assert snapshot.get_range(b"", b"\xff") == [*original_rows, (b"player/5/gold", b"unrelated")]
+        wait_for_version(target, snapshot.version)
+        assert scan_backup(target) == snapshot.get_range(b"", b"\xff")

@@ -14,6 +14,7 @@ import subprocess
 import threading
 
 import pytest
+from archive_support import is_restorable
 from local_cluster import LocalCluster, wait_until
 
 import tillerkv
@@ -290,8 +291,11 @@ def test_prefix_restore_replaces_only_its_keys(backup, start_cluster, tmp_path):
     # Only one file holds the player.
     directory = shutil.copytree(backup.directory, tmp_path / "partial")
     for path in directory.glob("*.rows"):
-        if b"player/1/0" not in path.read_bytes():
-            path.unlink()
+        content = path.read_bytes()
+        path.unlink()
+        if not is_restorable(directory, "--prefix", "player/1/"):
+            path.write_bytes(content)
+    assert len(list(directory.glob("*.rows"))) == 1
     assert (
         require_success(target, "restore", directory, "--prefix", "player/1/", "--yes", "--force")["transactions"] == 1
     )

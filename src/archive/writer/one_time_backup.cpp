@@ -8,7 +8,8 @@
 
 namespace tillerkv {
 
-Result<void> write_one_time_backup(const BackupSource& source, Target& target, const TransferOptions& options) {
+Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target& target,
+                                             const TransferOptions& options) {
   auto names = target.list_objects("", "");
   RETURN_IF_ERROR(names);
   if (!names->empty()) {
@@ -31,17 +32,20 @@ Result<void> write_one_time_backup(const BackupSource& source, Target& target, c
   manifest.set_cluster_id(cluster.cluster_id);
   manifest.set_instance_id(cluster.topology.instance_id());
   std::mutex mutex;
+  TransferTotals totals;
   const auto write_file = [&](proto::BackupFile file, std::string_view rows) {
     const std::string content = encode_row_file(rows, file);
     std::unique_lock lock(mutex);
     file.set_number(manifest.files_size() + 1);
     *manifest.add_files() = file;
+    totals = {totals.row_count + file.row_count(), totals.byte_count + rows.size()};
     lock.unlock();
     return target.write_object(get_file_name(file), content);
   };
   RETURN_IF_ERROR(
       copy_rows({source.databases, [&] { return cluster; }}, {{get_whole_key_space()}}, *version, options, write_file));
-  return write_backup_manifest(target, manifest);
+  RETURN_IF_ERROR(write_backup_manifest(target, manifest));
+  return totals;
 }
 
 }  // namespace tillerkv

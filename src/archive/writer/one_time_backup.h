@@ -7,6 +7,7 @@ namespace tillerkv {
 
 // Writes every user row and system row to the empty `target`, at one version that includes all commits acknowledged
 // before the call.
-Result<void> write_one_time_backup(const BackupSource& source, Target& target, const TransferOptions& options);
+Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target& target,
+                                             const TransferOptions& options);
 
 }  // namespace tillerkv

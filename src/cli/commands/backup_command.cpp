@@ -1,15 +1,11 @@
-#include <fmt/chrono.h>
 
-#include "archive/manifest.h"
 #include "archive/writer/one_time_backup.h"
-#include "backup/backup.h"
 #include "cli/admin/cluster_state.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/continuous_backup_command.h"
 #include "cli/commands/transfer_options.h"
 #include "cli/support/local_path.h"
 #include "cli/support/process.h"
-#include "cli/support/text.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -46,18 +42,18 @@ Result<ExitCode> run_one_time_backup(const std::shared_ptr<Target>& target, cons
   Result<BackupSource> source = connect_source(arguments);
   RETURN_IF_ERROR(source);
   const std::string& path = target->get_location();
-  if (is_s3_location(path)) return make_error(ErrorCode::invalid_argument, "{}", check_local_path(path));
-  Result<Descriptor> lock = lock_directory(path);
+  // On S3, conditional writes stop a concurrent backup.
+  Result<Descriptor> lock = is_s3_location(path) ? Result<Descriptor>() : lock_directory(path);
   RETURN_IF_ERROR(lock);
-  const ClusterDescription cluster = source->describe_cluster();
-  auto manifest = write_backup(source->databases, cluster.cluster_id, cluster.topology, BackupDirectory(path),
-                               get_transfer_options(arguments));
-  RETURN_IF_ERROR(manifest);
-  print_lost_ranges(*manifest);
-  const TransferTotals totals = get_manifest_totals(*manifest);
-  print_result(is_json, describe_transfer(*manifest, totals, start_time),
-               fmt::format("wrote backup {:016x} at version {}: {} rows, {} bytes", manifest->backup_id(),
-                           manifest->version(), totals.row_count, totals.byte_count));
+  Result<TransferTotals> totals = write_one_time_backup(*source, *target, get_transfer_options(arguments));
+  RETURN_IF_ERROR(totals);
+  auto reader = ArchiveReader::open_archive(target);
+  RETURN_IF_ERROR(reader);
+  const ArchiveSummary summary = (*reader)->get_summary();
+  const Version version = summary.log_intervals.back().last_version;
+  print_result(is_json, describe_transfer(**reader, version, *totals, start_time),
+               fmt::format("wrote backup {:016x} at version {}: {} rows, {} bytes", summary.backup_id, version,
+                           totals->row_count, totals->byte_count));
   return ExitCode::success;
 }
 

@@ -1,5 +1,3 @@
-#include <fmt/chrono.h>
-
 #include <thread>
 
 #include "archive/manifest.h"
@@ -51,7 +49,7 @@ class RestoreCommand {
     RETURN_IF_ERROR(layout);
     RETURN_IF_ERROR(archive_.verify_files(options_.thread_count));
     const TransferTotals totals = layout->sum_totals();
-    Json json = describe_rows(*version, totals);
+    Json json = describe_transfer(archive_, *version, totals, start_time_);
     json["min_version"] = summary.intervals.front().min_version;
     json["max_version"] = summary.intervals.back().max_version;
     std::string text = fmt::format("backup {:016x} at version {} is intact: {} rows, {} bytes", summary.backup_id,
@@ -162,30 +160,8 @@ class RestoreCommand {
     return {};
   }
 
-  // Also warns of the ranges that the backup lacks.
-  Json describe_rows(Version backup_version, const TransferTotals& totals) const {
-    const ArchiveSummary summary = archive_.get_summary();
-    const std::vector<ArchivePartition> partitions =
-        archive_.list_partitions(get_whole_key_space(), backup_version).value_or(std::vector<ArchivePartition>());
-    Json lost_ranges = Json::array();
-    for (const KeyRange& range : list_lost_partitions(partitions)) {
-      print_diagnostic(fmt::format("the backup lacks the rows in {}, which its cluster had lost", quote_range(range)));
-      lost_ranges.push_back({{"begin", encode_text(range.begin)}, {"end", encode_text(range.end)}});
-    }
-    return {{"backup_id", fmt::format("{:016x}", summary.backup_id)},
-            {"backup_cluster_id", summary.cluster_id},
-            {"backup_version", backup_version},
-            {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(summary.start_time_seconds))},
-            {"lost_ranges", lost_ranges},
-            {"rows", totals.row_count},
-            {"bytes", totals.byte_count},
-            {"fetched_bytes", archive_.get_fetched_bytes()},
-            {"stored_bytes", archive_.get_stored_bytes()},
-            {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time_)}};
-  }
-
   Json describe_result(const RestoreResult& result) const {
-    Json json = describe_rows(result.backup_version, result.totals);
+    Json json = describe_transfer(archive_, result.backup_version, result.totals, start_time_);
     json["version"] = result.version != 0 ? Json(result.version) : Json();
     return json;
   }

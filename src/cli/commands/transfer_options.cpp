@@ -2,17 +2,13 @@
 
 #include <fmt/chrono.h>
 
-#include "cli/support/local_path.h"
+#include "archive/manifest.h"
+#include "backup/row_import.h"
 #include "cli/support/text.h"
 #include "common/keys.h"
 #include "import/import.h"
 
 namespace tillerkv::cli {
-
-void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description) {
-  command.add_option("directory", arguments.directory, directory_description)->required()->check(check_local_path);
-  add_transfer_options(command, arguments);
-}
 
 void add_transfer_options(CLI::App& command, TransferArguments& arguments) {
   add_client_options(command, arguments.client);
@@ -44,25 +40,25 @@ Result<ExitCode> run_abort(const ClientArguments& client, const std::string& job
   return ExitCode::success;
 }
 
-void print_lost_ranges(const proto::BackupManifest& manifest) {
-  for (const proto::KeyRange& range : manifest.lost_ranges()) {
-    print_diagnostic(fmt::format("the backup lacks the rows in {}, which its cluster had lost",
-                                 quote_range({range.begin(), range.end()})));
-  }
-}
-
-Json describe_transfer(const proto::BackupManifest& manifest, const TransferTotals& totals, Instant start_time) {
+Json describe_transfer(const ArchiveReader& archive, Version backup_version, const TransferTotals& totals,
+                       Instant start_time) {
+  const ArchiveSummary summary = archive.get_summary();
+  const std::vector<ArchivePartition> partitions =
+      archive.list_partitions(get_whole_key_space(), backup_version).value_or(std::vector<ArchivePartition>());
   Json lost_ranges = Json::array();
-  for (const proto::KeyRange& range : manifest.lost_ranges()) {
-    lost_ranges.push_back({{"begin", encode_text(range.begin())}, {"end", encode_text(range.end())}});
+  for (const KeyRange& range : list_lost_partitions(partitions)) {
+    print_diagnostic(fmt::format("the backup lacks the rows in {}, which its cluster had lost", quote_range(range)));
+    lost_ranges.push_back({{"begin", encode_text(range.begin)}, {"end", encode_text(range.end)}});
   }
-  return {{"backup_id", fmt::format("{:016x}", manifest.backup_id())},
-          {"backup_cluster_id", manifest.cluster_id()},
-          {"backup_version", manifest.version()},
-          {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(manifest.start_time_seconds()))},
+  return {{"backup_id", fmt::format("{:016x}", summary.backup_id)},
+          {"backup_cluster_id", summary.cluster_id},
+          {"backup_version", backup_version},
+          {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(summary.start_time_seconds))},
           {"lost_ranges", lost_ranges},
           {"rows", totals.row_count},
           {"bytes", totals.byte_count},
+          {"fetched_bytes", archive.get_fetched_bytes()},
+          {"stored_bytes", archive.get_stored_bytes()},
           {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time)}};
 }
 
