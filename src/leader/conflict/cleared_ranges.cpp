@@ -23,7 +23,7 @@ void ClearedRanges::add_range(std::string_view begin, std::string_view end, Vers
   }
   insert_interval(layer, intervals_.end(), {std::string(begin), std::string(end), version});
   filter_.resize(kFilterSize);
-  const std::optional<std::uint64_t> hash = hash_shared_prefix({begin, end});
+  const std::optional<std::uint64_t> hash = hash_range({begin, end});
   (hash ? filter_[*hash % kFilterSize] : last_wide_version_) = version;
   last_version_ = version;
 }

@@ -7,11 +7,13 @@
 #include "leader/conflict/recent_writes.h"
 #include "leader/conflict/run_history.h"
 #include "leader/conflict/write_backlog.h"
+#include "leader/conflict/write_filter.h"
 
 namespace tillerkv {
 
 // Each written key goes into `recent_writes_`, which answers nearly all checks, and with its segment into `runs_`,
-// which answers the rest. See journal/conflict-index.md.
+// which answers the rest, and `filter_`, which spares old snapshots most of both searches.
+// See journal/conflict-index.md.
 class ConflictIndex::Implementation {
   using RecentWrites = conflict::RecentWrites;
   using Work = conflict::Work;
@@ -88,12 +90,15 @@ class ConflictIndex::Implementation {
 
   std::size_t get_memory_bytes() const {
     return (recent_writes_ ? recent_writes_->get_capacity() * RecentWrites::kBytesPerEntry : 0) +
-           runs_.get_memory_bytes() + cleared_ranges_.get_memory_bytes();
+           (filter_ ? filter_->get_memory_bytes() : 0) + runs_.get_memory_bytes() + cleared_ranges_.get_memory_bytes();
   }
 
  private:
   // The ring, and the output of a merge, each take at most this fraction of the budget.
   static constexpr std::size_t kBudgetFractionDivisor = 8;
+  static constexpr std::size_t kFilterBudgetDivisor = 32;
+  // The chains of a snapshot within this fraction of the ring are cheaper than the filter.
+  static constexpr std::size_t kUnfilteredRingDivisor = 16;
   // A clear_range adds at most two intervals.
   static constexpr int kPrunedIntervalsPerStep = 3;
   // More than the writes of any one valid request.
@@ -103,18 +108,39 @@ class ConflictIndex::Implementation {
   std::optional<Conflict> search_reads(std::string_view reads, Version snapshot_version, Work work_limit) {
     if (snapshot_version >= last_version_) return std::nullopt;
     const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
+    const RecentWrites::Sequence segment_sequence = recent_writes_->get_segment_sequence();
+    const bool is_filtered =
+        filter_ && first_sequence + recent_writes_->get_capacity() / kUnfilteredRingDivisor < segment_sequence;
+    if (is_filtered) prefetch_filter(reads);
     for (ByteReader reader(reads); !reader.is_at_end() && work_ < work_limit;) {
       const ReadRange range{reader.read_string(), reader.read_string()};
       work_ += 4 * conflict::estimate_comparison(range);
       if (!range.end.empty() && range.begin >= range.end) continue;
-      if (const Version version = find_write(range, snapshot_version, first_sequence)) return Conflict{range, version};
+      if (const Version version = find_write(range, snapshot_version, first_sequence, is_filtered)) {
+        return Conflict{range, version};
+      }
     }
     return std::nullopt;
   }
 
-  Version find_write(const ReadRange& range, Version snapshot_version, RecentWrites::Sequence first_sequence) {
+  void prefetch_filter(std::string_view reads) const {
+    constexpr std::size_t kMaxPrefetchedBytes = 1024;
+    if (reads.size() > kMaxPrefetchedBytes) return;
+    visit_read_ranges(reads, [this](const ReadRange& range) {
+      if (const auto hash = conflict::hash_range(range)) filter_->prefetch_block(*hash);
+    });
+  }
+
+  Version find_write(const ReadRange& range, Version snapshot_version, RecentWrites::Sequence first_sequence,
+                     bool is_filtered) {
     if (cleared_ranges_.has_write_after(snapshot_version)) work_ += conflict::estimate_search(range) / 2;
     if (const Version version = cleared_ranges_.find_write(range.begin, snapshot_version)) return version;
+    if (const auto hash = is_filtered ? conflict::hash_range(range) : std::nullopt;
+        hash && !filter_->may_have_write(*hash, snapshot_version)) {
+      first_sequence = recent_writes_->get_segment_sequence();
+      const auto version = recent_writes_->search_chain(range, snapshot_version, first_sequence, work_);
+      return version ? *version : recent_writes_->scan_segment(range, snapshot_version, first_sequence, work_);
+    }
     if (const auto version = recent_writes_->search_chain(range, snapshot_version, first_sequence, work_)) {
       if (*version != 0 || snapshot_version >= recent_writes_->get_floor()) return *version;
       count_probe("conflict_check_of_old_snapshot");
@@ -175,7 +201,9 @@ class ConflictIndex::Implementation {
     // Two, because a run of the last level may be as small as a segment's.
     runs_.remove_expired_run(floor_);
     runs_.remove_expired_run(floor_);
-    runs_.add_run(recent_writes_->copy_segment());
+    conflict::UnsortedRun segment = recent_writes_->copy_segment();
+    if (filter_) filter_->add_writes(segment);
+    runs_.add_run(std::move(segment));
     if (recent_writes_->is_in_last_segment() && next_ring_buffer_) {
       grow_ring();
     } else {
@@ -191,6 +219,9 @@ class ConflictIndex::Implementation {
     const std::size_t next_bytes = next_capacity * RecentWrites::kBytesPerEntry;
     if (next_capacity <= RecentWrites::kMaxCapacity && next_bytes <= max_memory_bytes_ / kBudgetFractionDivisor) {
       next_ring_buffer_.emplace(next_bytes);
+    } else {
+      filter_.emplace(std::clamp(std::bit_floor(max_memory_bytes_ / kFilterBudgetDivisor),
+                                 conflict::WriteFilter::kMinBytes, conflict::WriteFilter::kMaxBytes));
     }
   }
 
@@ -226,6 +257,7 @@ class ConflictIndex::Implementation {
   // Created by the first write.
   std::optional<RecentWrites> recent_writes_;
   std::optional<conflict::Buffer> next_ring_buffer_;
+  std::optional<conflict::WriteFilter> filter_;  // Created with the largest ring.
   conflict::RunHistory runs_;
   conflict::ClearedRanges cleared_ranges_;
   conflict::WriteBacklog backlog_{step_work_ / 8};

@@ -35,16 +35,27 @@ std::uint64_t hash_key(std::string_view key, Visitor visit_prefix) {
   return extend_hash(hash + key.size(), last_word);
 }
 
-// Returns the hash of the first words, at most kMaxPrefixWords, that all keys of `range` share, if there are any.
-inline std::optional<std::uint64_t> hash_shared_prefix(const ReadRange& range) {
-  const std::size_t word_count = std::min(kMaxPrefixWords, std::min(range.begin.size(), range.end.size()) / kWordBytes);
-  std::optional<std::uint64_t> hash;
+// Returns the hash of the first words, at most kMaxPrefixWords, that all keys of `range` share, after calling
+// `visit_shorter_prefix(hash)` for each smaller number of words. No words have kInitialHash.
+template <typename Visitor>
+std::uint64_t visit_shared_prefixes(const ReadRange& range, Visitor visit_shorter_prefix) {
+  const std::string_view end = range.end.empty() ? range.begin : range.end;
+  const std::size_t word_count = std::min(kMaxPrefixWords, std::min(range.begin.size(), end.size()) / kWordBytes);
+  std::uint64_t hash = kInitialHash;
   for (std::size_t offset = 0; offset < word_count * kWordBytes; offset += kWordBytes) {
     const auto word = load_integer<std::uint64_t>(range.begin.data() + offset);
-    if (word != load_integer<std::uint64_t>(range.end.data() + offset)) break;
-    hash = extend_hash(hash.value_or(kInitialHash), word);
+    if (word != load_integer<std::uint64_t>(end.data() + offset)) break;
+    visit_shorter_prefix(hash);
+    hash = extend_hash(hash, word);
   }
   return hash;
+}
+
+// Returns a hash that hash_key computes for every key of `range`, as its result or for a prefix, if there is one.
+inline std::optional<std::uint64_t> hash_range(const ReadRange& range) {
+  if (range.end.empty()) return hash_key(range.begin, [](std::size_t, std::uint64_t) {});
+  const std::uint64_t hash = visit_shared_prefixes(range, [](std::uint64_t) {});
+  return hash == kInitialHash ? std::nullopt : std::optional(hash);
 }
 
 }  // namespace tillerkv::conflict

@@ -108,8 +108,7 @@ RecentWrites::Sequence RecentWrites::find_first_sequence(Version snapshot_versio
 
 std::optional<Version> RecentWrites::search_chain(const ReadRange& range, Version snapshot_version,
                                                   Sequence first_sequence, Work& work) const {
-  const std::optional<std::uint64_t> hash =
-      range.end.empty() ? hash_key(range.begin, [](std::size_t, std::uint64_t) {}) : hash_shared_prefix(range);
+  const std::optional<std::uint64_t> hash = hash_range(range);
   if (!hash) return std::nullopt;
   // A link whose bits have wrapped around leads to an unrelated write. That costs only time: it ends the true chain.
   const auto first_link = static_cast<Link>(first_sequence * kLinkCount);

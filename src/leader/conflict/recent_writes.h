@@ -37,6 +37,7 @@ class RecentWrites {
   void add_write(std::string_view key, Version version);
 
   bool is_segment_empty() const { return next_sequence_ == segment_sequence_; }
+  Sequence get_segment_sequence() const { return segment_sequence_; }
   // Requires: !is_segment_empty().
   UnsortedRun copy_segment() const;
   // Starts an empty segment, which replaces the oldest one if the ring is full.

@@ -132,7 +132,7 @@ Reservations::Reservation* Reservations::find_blocker(const std::vector<Reservat
 const std::vector<Reservations::Reservation*>& Reservations::find_competitors(const RequestView& request) {
   competitors_.clear();
   const auto find_overlaps = [this](std::string_view begin, std::string_view end, bool needs_scan) {
-    if (competitors_.size() >= kMaxLookupCount) return;
+    if (competitors_.size() >= kMaxLookupCount || !filter_.may_overlap({begin, end})) return;
     matches_.clear();
     index_.find_ranges(begin, end, matches_);
     for (const IndexedRange* match : matches_) {
@@ -251,6 +251,7 @@ void Reservations::add_range(Reservation& reservation, std::list<ReservedRange>&
   if (bounds.begin >= bounds.end) return;
   reserved_bytes_ += sizeof(ReservedRange) + bounds.begin.size() + bounds.end.size();
   const bool is_scan = bounds.end != get_successor_key(bounds.begin);
+  filter_.add_range({bounds.begin, bounds.end});
   ranges.push_back({{std::move(bounds), ++range_count_}, &reservation, is_scan});
   index_.add_range(ranges.back());
 }
@@ -259,6 +260,7 @@ void Reservations::remove_ranges(std::list<ReservedRange>& ranges) {
   for (const ReservedRange& range : ranges) {
     reserved_bytes_ -= sizeof(ReservedRange) + range.bounds.begin.size() + range.bounds.end.size();
     index_.remove_range(range);
+    filter_.remove_range({range.bounds.begin, range.bounds.end});
   }
   ranges.clear();
 }

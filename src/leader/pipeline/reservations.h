@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/range_index.h"
+#include "leader/pipeline/overlap_filter.h"
 #include "leader/pipeline/pending_request.h"
 
 namespace tillerkv {
@@ -100,6 +101,7 @@ class Reservations {
   std::deque<PendingRequest>& queue_;
   std::map<Token, Reservation> reservations_;
   RangeIndex index_;
+  OverlapFilter filter_;  // Of the ranges in index_.
   std::set<std::pair<Instant, Token>> timers_;
   std::set<std::pair<std::string_view, Priority>> owner_sessions_;
   // The reservation that holds a session's commits, by client ID.

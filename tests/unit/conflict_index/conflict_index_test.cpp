@@ -325,6 +325,55 @@ TEST_P(LongHistoryTest, FindsLastWritesInLongHistory) {
   }
 }
 
+// The budget makes the filter start early. Each transaction writes several keys, so some span two segments.
+TEST(ConflictIndexTest, FindsEveryWriteAfterOldSnapshot) {
+  constexpr std::uint32_t kKeyCount = 400'000;
+  const auto make_key = [](std::uint32_t number) {
+    return fmt::format("actor/{:09x}/state/{:x}", number / 4, number % 4);
+  };
+  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
+  SCOPED_TRACE(testing::Message() << "--gtest_random_seed=" << testing::UnitTest::GetInstance()->random_seed());
+  ConflictIndex index(0, 16 << 20);
+  std::vector<Version> last_versions(kKeyCount);
+  std::vector<std::uint32_t> written_numbers;
+  for (Version version = 1; version <= 60'000; ++version) {
+    std::string mutations;
+    for (int count = 0; count < 3; ++count) {
+      mutations += pack_mutation(MutationType::clear, make_key(written_numbers.emplace_back(random() % kKeyCount)));
+      last_versions[written_numbers.back()] = version;
+    }
+    index.add_writes(mutations, version);
+
+    const std::size_t age = random() % std::min(written_numbers.size(), std::size_t{1} << (random() % 20));
+    const std::uint32_t number = written_numbers[written_numbers.size() - 1 - age];
+    const bool is_range = random() % 2 == 0;
+    const std::uint32_t first_number = is_range ? number / 4 * 4 : number;
+    const std::string reads = pack_read(make_key(first_number), is_range ? make_key(first_number + 3) + "0" : "");
+    const Version last_version = std::ranges::max(std::span(last_versions).subspan(first_number, is_range ? 4 : 1));
+    ASSERT_FALSE(index.find_conflict(reads, last_version)) << version;
+    ASSERT_TRUE(index.find_conflict(reads, last_version - 1)) << version;
+    ASSERT_TRUE(index.find_conflict(reads, random() % last_version)) << version;
+  }
+  EXPECT_EQ(index.get_floor(), 0);
+}
+
+TEST(ConflictIndexTest, ChecksOldSnapshotWithLittleWork) {
+  constexpr Version kLastVersion = 80'000;
+  ConflictIndex index(0, 16 << 20);
+  for (Version version = 1; version <= kLastVersion; ++version) {
+    index.add_writes(pack_mutation(MutationType::set, fmt::format("written/{}", version % 5000)), version);
+  }
+  const auto measure_work = [&](Version snapshot_age) {
+    const conflict::Work start_work = index.get_total_work();
+    for (int number = 0; number < 1000; ++number) {
+      EXPECT_FALSE(index.find_conflict(pack_read(fmt::format("unwritten/{}", number)), kLastVersion - snapshot_age));
+    }
+    return index.get_total_work() - start_work;
+  };
+
+  EXPECT_LT(measure_work(50'000), 2 * measure_work(10));
+}
+
 TEST(ConflictIndexTest, FindsClearedRangeThatCoversManyOthers) {
   ConflictIndex index(0, kLargeBudget);
   Version version = 0;

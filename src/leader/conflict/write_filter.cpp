@@ -1,0 +1,59 @@
+#include "leader/conflict/write_filter.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <vector>
+
+#include "leader/conflict/key_hash.h"
+
+namespace tillerkv::conflict {
+namespace {
+
+constexpr Version kVersionsPerPeriod = 256;
+constexpr std::size_t kInitializationStepBytes = std::size_t{512} << 10;
+constexpr std::size_t kPrefetchDistance = 16;
+
+// Within a block of 32 cells. The low bits of `hash` select the block.
+std::array<std::size_t, 3> get_cell_indexes(std::uint64_t hash) {
+  return {hash >> 59, (hash >> 54) & 31, (hash >> 49) & 31};
+}
+
+}  // namespace
+
+void WriteFilter::add_writes(const UnsortedRun& segment) {
+  last_version_ = segment.get_max_version();
+  if (initialized_bytes_ < buffer_.get_size()) {
+    const std::size_t byte_count = std::min(kInitializationStepBytes, buffer_.get_size());
+    std::memset(buffer_.get_data() + initialized_bytes_, 0, byte_count);
+    initialized_bytes_ += byte_count;
+    if (initialized_bytes_ == buffer_.get_size()) floor_ = last_version_;
+    return;
+  }
+  std::vector<std::pair<std::uint64_t, Cell>> updates;
+  updates.reserve(segment.writes.size() * (kMaxPrefixWords + 1));
+  for (const auto& write : segment.writes) {
+    const auto add_update = [&](std::size_t /*word_count*/, std::uint64_t hash) {
+      updates.emplace_back(hash, static_cast<Cell>(write.version / kVersionsPerPeriod));
+    };
+    add_update(0, hash_key(write.suffix, add_update));
+  }
+  for (std::size_t index = 0; index < updates.size(); ++index) {
+    if (index + kPrefetchDistance < updates.size()) prefetch_block(updates[index + kPrefetchDistance].first);
+    const auto [hash, period] = updates[index];
+    for (const std::size_t cell_index : get_cell_indexes(hash)) get_block(hash)[cell_index] = period;
+  }
+}
+
+bool WriteFilter::may_have_write(std::uint64_t hash, Version snapshot_version) const {
+  if (snapshot_version < floor_) return true;
+  if (snapshot_version >= last_version_) return false;
+  const Version last_period = last_version_ / kVersionsPerPeriod;
+  const Version snapshot_age = last_period - snapshot_version / kVersionsPerPeriod;
+  const Cell* block = get_block(hash);
+  return std::ranges::all_of(get_cell_indexes(hash), [&](std::size_t cell_index) {
+    return static_cast<Cell>(last_period - block[cell_index]) <= snapshot_age;
+  });
+}
+
+}  // namespace tillerkv::conflict
