@@ -39,6 +39,8 @@ struct HostOptions {
   // latency of a lightly loaded cluster. It is off because each active thread then occupies a core; turn it on where
   // cores are idle and the median latency matters. See journal/wake-ups.md.
   Duration busy_poll_duration{};
+  // The thread of the loop with this name gets a higher scheduling priority, if the process is permitted to raise it.
+  std::string prioritized_loop_name;
 };
 
 }  // namespace tillerkv

@@ -1,6 +1,7 @@
 #include "runtime/posix_host.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -28,16 +29,27 @@ std::thread start_thread(const std::string& name, Task task) {
   return thread;
 }
 
+// On Linux the nice value belongs to the calling thread. See journal/leader-machine.md.
+void raise_thread_priority(std::string_view name) {
+  constexpr int kNiceIncrement = -10;
+  errno = 0;
+  if (::nice(kNiceIncrement) == -1 && errno != 0) {
+    LOG_INFO("thread {} keeps its priority, because nice({}) failed: {}", name, kNiceIncrement, describe_errno());
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<PosixHost>> PosixHost::create(const HostOptions& options) {
   auto connector = Connector::create(options);
   if (!connector) return std::unexpected(connector.error());
-  return std::unique_ptr<PosixHost>(new PosixHost(std::move(*connector), options.busy_poll_duration));
+  return std::unique_ptr<PosixHost>(new PosixHost(std::move(*connector), options));
 }
 
-PosixHost::PosixHost(std::unique_ptr<Connector> connector, Duration busy_poll_duration)
-    : connector_(std::move(connector)), busy_poll_duration_(busy_poll_duration) {}
+PosixHost::PosixHost(std::unique_ptr<Connector> connector, const HostOptions& options)
+    : connector_(std::move(connector)),
+      busy_poll_duration_(options.busy_poll_duration),
+      prioritized_loop_name_(options.prioritized_loop_name) {}
 
 PosixHost::~PosixHost() { stop(); }
 
@@ -62,7 +74,12 @@ std::uint16_t PosixHost::get_listen_port() const { return connector_->get_listen
 void PosixHost::start() {
   CHECK(threads_.empty());
   threads_.push_back(start_thread("connector", [this] { connector_->run(); }));
-  for (const NamedLoop& entry : loops_) threads_.push_back(start_thread(entry.name, [&entry] { entry.loop->run(); }));
+  for (const NamedLoop& entry : loops_) {
+    threads_.push_back(start_thread(entry.name, [this, &entry] {
+      if (entry.name == prioritized_loop_name_) raise_thread_priority(entry.name);
+      entry.loop->run();
+    }));
+  }
 }
 
 void PosixHost::stop() {

@@ -40,12 +40,13 @@ class PosixHost final : public Host {
     std::unique_ptr<EpollLoop> loop;
   };
 
-  PosixHost(std::unique_ptr<Connector> connector, Duration busy_poll_duration);
+  PosixHost(std::unique_ptr<Connector> connector, const HostOptions& options);
 
   PosixFileSystem file_system_;
   std::vector<NamedLoop> loops_;
   std::unique_ptr<Connector> connector_;
   Duration busy_poll_duration_;
+  std::string prioritized_loop_name_;
   std::vector<std::thread> threads_;
 };
 

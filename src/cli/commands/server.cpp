@@ -19,7 +19,8 @@ HostOptions get_host_options(const ServerArguments& arguments) {
   return {.listen_address = arguments.listen_address,
           .is_insecure = arguments.is_insecure,
           .limits = {.max_client_count = arguments.max_client_count},
-          .busy_poll_duration = std::chrono::microseconds(arguments.busy_poll_us)};
+          .busy_poll_duration = std::chrono::microseconds(arguments.busy_poll_us),
+          .prioritized_loop_name = "lease"};
 }
 
 // The default handler writes to standard error itself, so a full pipe would leave the server running without a thread.

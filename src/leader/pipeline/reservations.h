@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <list>
 #include <map>
@@ -61,6 +63,9 @@ class Reservations {
   using Token = std::uint64_t;
   using Priority = std::pair<Instant, Token>;  // The lowest goes first.
   struct Reservation;
+  struct ClientIdHash : absl::Hash<std::string_view> {
+    using is_transparent = void;
+  };
 
   struct ReservedRange : IndexedRange {
     Reservation* reservation = nullptr;
@@ -105,7 +110,7 @@ class Reservations {
   std::set<std::pair<Instant, Token>> timers_;
   std::set<std::pair<std::string_view, Priority>> owner_sessions_;
   // The reservation that holds a session's commits, by client ID.
-  std::map<std::string, Reservation*, std::less<>> held_sessions_;
+  absl::flat_hash_map<std::string, Reservation*, ClientIdHash, std::equal_to<>> held_sessions_;
   std::vector<IndexedRange*> matches_;
   std::vector<Reservation*> competitors_;
   Version next_version_ = 0;

@@ -23,8 +23,9 @@ struct StoreOptions {
   // no burst delays the quorum on a shared link or disk, and doubles every 0.5 s while it is the limit.
   std::size_t catch_up_window_bytes = std::size_t{512} << 10;
   // From this rate of the log on, the members beyond a quorum get their records from other members. Below it,
-  // the fastest quorum of all members has the lower latency. See journal/leader-link.md.
-  double min_relay_bytes_per_second = 48e6;
+  // the fastest quorum of all members has the lower latency. A 4-core leader must reach it while it sends every copy.
+  // See journal/leader-link.md.
+  double min_relay_bytes_per_second = 32e6;
   ManagementOptions management;
 };
 

@@ -9,8 +9,9 @@ namespace {
 
 constexpr Duration kLoadPeriod = 200ms;
 constexpr double kStopLoadRatio = 0.75;
-// Each failure of a source can stall the commits for the replicas' gap timeout.
-constexpr PeerBackoff::Options kBackoff{.min_duration = 250ms, .max_duration = 16s, .repetition_interval = 1s};
+// Each failure of a source can stall the commits for the replicas' gap timeout. A defective path fails again
+// as soon as it is used. A later failure is jitter, and must not lengthen the backoff until no source is left.
+constexpr PeerBackoff::Options kBackoff{.min_duration = 250ms, .max_duration = 16s, .repetition_interval = 150ms};
 
 }  // namespace
 
