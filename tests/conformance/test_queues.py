@@ -89,6 +89,33 @@ def test_failing_message_moves_to_the_dead_letter_queue(db, source, executor):
     assert (attempt_counts, read_log(db)) == ({1, 2}, [b"valid", b"poison"])
 
 
+@pytest.mark.parametrize("id_size", [5, 9988])
+def test_dead_letters_with_the_same_id_do_not_replace_each_other(db, source, executor, id_size):
+    def refuse_message(tx, message):
+        raise LookupError
+
+    def log_id(tx, message):
+        tx.append_row(b"log/", message.value + message.message_id)
+
+    message_id = b"i" * id_size
+    executor.submit(source.consume, b"mail", refuse_message, max_attempts=1)
+    for value in (b"sword", b"shield"):
+        db.run(lambda tx: tx.enqueue(b"mail", value, message_id=message_id))
+        wait_until(lambda: not db.snapshot().get_range(b"mail", b"mail/"), "the move to the dead-letter queue")
+    executor.submit(source.consume, b"mail/dead", log_id)
+    wait_for_value(db, b"shield" + message_id)
+    assert read_log(db) == [b"sword" + message_id, b"shield" + message_id]
+    assert db.snapshot().get_range(b"mail", b"maim") == []
+
+
+def test_queue_ignores_others_whose_names_add_an_integer(db, executor):
+    db.run(lambda tx: [tx.enqueue(b"mail" + (index << 8).to_bytes(8, "little"), b"other") for index in range(256)])
+    db.run(lambda tx: tx.enqueue(b"mail", b"own"))
+    executor.submit(db.consume, b"mail", log_message)
+    wait_for_value(db, b"own")
+    assert read_log(db) == [b"own"]
+
+
 @pytest.mark.parametrize("message_id", [None, b"id"])
 def test_expired_claim_passes_to_another_consumer(db, source, executor, message_id):
     def log_and_wait(tx, message):

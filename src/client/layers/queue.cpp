@@ -1,8 +1,10 @@
-// A queue's rows follow its name and a zero byte. Integers are big-endian, and times are Unix milliseconds.
+// A queue's rows follow its name and kSeparator. Integers are big-endian, and times are Unix milliseconds.
 //
 //   "t" time(8) versionstamp(12) -> "v" attempt_count(4) value    A message without an ID.
 //   "t" time(8) versionstamp(12) -> "i" token(8) message_id       Outdated unless the next row has this time and token.
 //   "m" message_id               -> time(8) token(8) attempt_count(4) value
+//   "t" time(8) versionstamp(12) -> "d" message_id                A dead letter with an ID, which nothing replaces.
+//   "d" versionstamp(12)         -> attempt_count(4) value        Its body. Both rows have the same versionstamp.
 //
 // A claim counts an attempt, and moves the message to the time at which that attempt expires. It is the new "t" key.
 #include "tillerkv/queue.h"
@@ -25,6 +27,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
+// It is long so that no binary name, such as one that ends with an integer, extends into the rows of another queue.
+constexpr std::string_view kSeparator{"\0queue/", 7};
+constexpr std::string_view kDeadQueueSuffix = "/dead";
 constexpr std::size_t kTimeBytes = 8;
 constexpr std::size_t kCountBytes = 4;
 constexpr std::size_t kStampBytes = 12;
@@ -56,10 +61,16 @@ std::uint64_t read_system_clock() {
   return std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-std::string make_schedule_prefix(std::string_view queue) { return std::string(queue).append("\0t", 2); }
+std::string make_schedule_prefix(std::string_view queue) { return std::string(queue).append(kSeparator) + 't'; }
+std::string make_dead_body_prefix(std::string_view queue) { return std::string(queue).append(kSeparator) + 'd'; }
 std::string make_message_key(std::string_view queue, std::string_view id) {
-  return std::string(queue).append("\0m", 2).append(id);
+  return std::string(queue).append(kSeparator).append("m").append(id);
 }
+
+struct StoredMessage : QueueMessage {
+  std::string body_key;  // Empty without an ID.
+  bool is_replaceable = false;
+};
 
 // A later call may succeed. The call that failed has lasted for its timeout, so a repetition needs no delay.
 bool is_transient(const Error& error) {
@@ -83,11 +94,13 @@ struct QueueConsumer::State {
   std::string make_time_prefix(std::uint64_t time) const { return prefix + encode_integer(time, kTimeBytes); }
 
   // Yields nothing if `row` is outdated.
-  Future<std::optional<QueueMessage>> load_message(const Transaction& transaction, KeyValue row) const;
-  Future<std::optional<QueueMessage>> load_claim(const Transaction& transaction, const std::string& claim) const;
-  void remove_message(const Transaction& transaction, std::string_view key, const QueueMessage& message) const;
+  Future<std::optional<StoredMessage>> load_message(const Transaction& transaction, KeyValue row) const;
+  Future<std::optional<StoredMessage>> load_claim(const Transaction& transaction, const std::string& claim) const;
+  static void remove_message(const Transaction& transaction, std::string_view key, const StoredMessage& message);
+  // `index` orders the dead letters of one transaction.
+  void add_dead_letter(const Transaction& transaction, const QueueMessage& message, std::size_t index) const;
   // Returns the new key.
-  std::string move_message(const Transaction& transaction, std::string_view key, const QueueMessage& message,
+  std::string move_message(const Transaction& transaction, std::string_view key, const StoredMessage& message,
                            std::uint64_t time) const;
   // Yields nothing if no row is due.
   Future<std::optional<std::vector<std::string>>> claim_rows(const Transaction& transaction,
@@ -108,19 +121,27 @@ void client::set_queue_clock(const QueueConsumer& consumer, std::function<std::u
   QueueConsumer::State::get_state(consumer).get_unix_time = std::move(get_unix_time_ms);
 }
 
-Future<std::optional<QueueMessage>> QueueConsumer::State::load_message(const Transaction& transaction,
-                                                                       KeyValue row) const {
-  QueueMessage message;
-  const bool has_id = row.value.starts_with('i');
-  std::string body = has_id || row.value.starts_with('v') ? row.value.substr(1) : "";
-  if (has_id) {
+Future<std::optional<StoredMessage>> QueueConsumer::State::load_message(const Transaction& transaction,
+                                                                        KeyValue row) const {
+  StoredMessage message;
+  message.is_replaceable = row.value.starts_with('i');
+  std::string body = message.is_replaceable || row.value.starts_with('v') ? row.value.substr(1) : "";
+  if (message.is_replaceable) {
     const std::string header = encode_integer(get_row_time(row.key), kTimeBytes) + body.substr(0, kClaimToken.size());
     const std::string id = body.substr(header.size() - kTimeBytes);
-    Result<std::optional<std::string>> stored = co_await transaction.get(make_message_key(queue, id));
+    message.body_key = make_message_key(queue, id);
+    Result<std::optional<std::string>> stored = co_await transaction.get(message.body_key);
     if (!stored) co_return std::unexpected(std::move(stored.error()));
     if (!*stored || !(*stored)->starts_with(header)) co_return std::nullopt;
     message.message_id = id;
     body = (*stored)->substr(header.size());
+  } else if (row.value.starts_with('d') && row.key.size() >= kStampBytes) {
+    message.body_key = make_dead_body_prefix(queue) + row.key.substr(row.key.size() - kStampBytes);
+    Result<std::optional<std::string>> stored = co_await transaction.get(message.body_key);
+    if (!stored) co_return std::unexpected(std::move(stored.error()));
+    if (!*stored) co_return std::nullopt;
+    message.message_id = row.value.substr(1);
+    body = std::move(**stored);
   }
   if (body.size() < kCountBytes || row.key.size() != prefix.size() + kTimeBytes + kStampBytes) {
     co_return make_error(ErrorCode::invalid_argument, "row {} is not a message of queue {}", quote_key(row.key),
@@ -131,32 +152,49 @@ Future<std::optional<QueueMessage>> QueueConsumer::State::load_message(const Tra
   co_return message;
 }
 
-Future<std::optional<QueueMessage>> QueueConsumer::State::load_claim(const Transaction& transaction,
-                                                                     const std::string& claim) const {
+Future<std::optional<StoredMessage>> QueueConsumer::State::load_claim(const Transaction& transaction,
+                                                                      const std::string& claim) const {
   Result<std::optional<std::string>> value = co_await transaction.get(claim);
   if (!value) co_return std::unexpected(std::move(value.error()));
   if (!*value) co_return std::nullopt;
   std::ignore = transaction.clear(claim);
-  Future<std::optional<QueueMessage>> load = load_message(transaction, {claim, std::move(**value)});
+  Future<std::optional<StoredMessage>> load = load_message(transaction, {claim, std::move(**value)});
   co_return co_await load;
 }
 
 void QueueConsumer::State::remove_message(const Transaction& transaction, std::string_view key,
-                                          const QueueMessage& message) const {
+                                          const StoredMessage& message) {
   std::ignore = transaction.clear(key);
-  if (message.message_id) std::ignore = transaction.cancel_message(queue, *message.message_id);
+  if (message.message_id) std::ignore = transaction.clear(message.body_key);
+}
+
+void QueueConsumer::State::add_dead_letter(const Transaction& transaction, const QueueMessage& message,
+                                           std::size_t index) const {
+  const auto set_stamped_row = [&](const std::string& key_prefix, const std::string& value) {
+    std::ignore =
+        transaction.set_versionstamped_key(key_prefix + encode_integer(index, kStampBytes), key_prefix.size(), value);
+  };
+  const std::string dead_queue = queue + std::string(kDeadQueueSuffix);
+  const std::string body = encode_integer(0, kCountBytes) + message.value;
+  set_stamped_row(make_schedule_prefix(dead_queue) + encode_integer(0, kTimeBytes),
+                  message.message_id ? 'd' + *message.message_id : 'v' + body);
+  if (message.message_id) set_stamped_row(make_dead_body_prefix(dead_queue), body);
 }
 
 std::string QueueConsumer::State::move_message(const Transaction& transaction, std::string_view key,
-                                               const QueueMessage& message, std::uint64_t time) const {
+                                               const StoredMessage& message, std::uint64_t time) const {
   std::string new_key = make_time_prefix(time).append(key.substr(key.size() - kStampBytes));
   const std::string body = encode_integer(message.attempt_count, kCountBytes) + message.value;
   std::ignore = transaction.clear(key);
-  std::ignore =
-      transaction.set(new_key, message.message_id ? 'i' + std::string(kClaimToken) + *message.message_id : 'v' + body);
-  if (message.message_id)
-    std::ignore = transaction.set(make_message_key(queue, *message.message_id),
-                                  encode_integer(time, kTimeBytes).append(kClaimToken) + body);
+  if (!message.message_id) {
+    std::ignore = transaction.set(new_key, 'v' + body);
+  } else if (message.is_replaceable) {
+    std::ignore = transaction.set(new_key, 'i' + std::string(kClaimToken) + *message.message_id);
+    std::ignore = transaction.set(message.body_key, encode_integer(time, kTimeBytes).append(kClaimToken) + body);
+  } else {
+    std::ignore = transaction.set(new_key, 'd' + *message.message_id);
+    std::ignore = transaction.set(message.body_key, body);
+  }
   return new_key;
 }
 
@@ -169,9 +207,9 @@ Future<std::optional<std::vector<std::string>>> QueueConsumer::State::claim_rows
   Result<std::vector<KeyValue>> rows = co_await scan;
   if (!rows) co_return std::unexpected(std::move(rows.error()));
   if (rows->empty()) co_return std::nullopt;
-  std::vector<Future<std::optional<QueueMessage>>> loads;
+  std::vector<Future<std::optional<StoredMessage>>> loads;
   for (const KeyValue& row : *rows) loads.push_back(load_message(transaction, row));
-  std::vector<Result<std::optional<QueueMessage>>> messages;
+  std::vector<Result<std::optional<StoredMessage>>> messages;
   for (auto& load : loads) messages.push_back(co_await load);  // NOLINT(performance-inefficient-vector-operation)
 
   std::vector<std::string> claims;
@@ -180,7 +218,7 @@ Future<std::optional<std::vector<std::string>>> QueueConsumer::State::claim_rows
   for (std::size_t index = 0;
        index < rows->size() && claims.size() < options.concurrency && byte_count < kMaxClaimBytes; ++index) {
     if (!messages[index]) co_return std::unexpected(std::move(messages[index].error()));
-    std::optional<QueueMessage>& message = *messages[index];
+    std::optional<StoredMessage>& message = *messages[index];
     const auto& [key, value] = (*rows)[index];
     std::ignore = transaction.add_read_conflict_range(key, get_successor_key(key));
     byte_count += 2 * key.size() + value.size() + (message ? message->value.size() : 0);
@@ -188,7 +226,7 @@ Future<std::optional<std::vector<std::string>>> QueueConsumer::State::claim_rows
       std::ignore = transaction.clear(key);
     } else if (message->attempt_count++ >= options.max_attempts) {
       remove_message(transaction, key, *message);
-      std::ignore = transaction.enqueue(queue + "/dead", message->value, {.message_id = message->message_id});
+      add_dead_letter(transaction, *message, index);
     } else {
       claims.push_back(
           move_message(transaction, key, *message, now + std::chrono::ceil<milliseconds>(options.timeout).count()));
@@ -295,16 +333,17 @@ Future<std::optional<QueueMessage>> QueueConsumer::take_message(const Transactio
   // The arguments and this handle may be destroyed at the first suspension.
   const auto take_copies = [](std::shared_ptr<State> state, Transaction attempt,
                               std::string key) -> Future<std::optional<QueueMessage>> {
-    Result<std::optional<QueueMessage>> message = co_await state->load_claim(attempt, key);
-    if (message && *message) state->remove_message(attempt, key, **message);
-    co_return message;
+    Result<std::optional<StoredMessage>> message = co_await state->load_claim(attempt, key);
+    if (!message) co_return std::unexpected(std::move(message.error()));
+    if (*message) State::remove_message(attempt, key, **message);
+    co_return std::optional<QueueMessage>(std::move(*message));
   };
   return take_copies(state_, transaction, std::string(claim));
 }
 
 Future<void> QueueConsumer::release_claim(std::string_view claim) const {
   const auto reschedule_message = [state = state_, key = std::string(claim)](Transaction& transaction) -> Future<void> {
-    Result<std::optional<QueueMessage>> message = co_await state->load_claim(transaction, key);
+    Result<std::optional<StoredMessage>> message = co_await state->load_claim(transaction, key);
     if (!message) co_return std::unexpected(std::move(message.error()));
     if (!*message) co_return {};
     const std::uint32_t count = (*message)->attempt_count;
