@@ -13,7 +13,8 @@ internal static class ProcessExit
     private static readonly TimeSpan DeliveryTimeout = TimeSpan.FromSeconds(5);
 
     private static readonly ConditionalWeakTable<Database, object?> Databases = [];
-    private static readonly ConditionalWeakTable<Exception, object?> CallErrors = [];
+    // The errors of accepted calls, which may end in a task of the application. Each value refers to its key.
+    private static readonly ConditionalWeakTable<Exception, WeakReference> CallErrors = [];
     private static readonly ConcurrentDictionary<object, Exception> UnseenErrors = [];
     private static int pendingCallCount;
     private static int reportCount;
@@ -23,12 +24,9 @@ internal static class ProcessExit
     {
         // Unloading precedes ProcessExit, so this handler follows those of the application, which may use a database.
         AssemblyLoadContext.Default.Unloading += _ => AppDomain.CurrentDomain.ProcessExit += (_, _) => FinishCalls();
-        TaskScheduler.UnobservedTaskException += (sender, arguments) =>
+        TaskScheduler.UnobservedTaskException += (_, arguments) =>
         {
-            foreach (var error in arguments.Exception.InnerExceptions)
-            {
-                if (CallErrors.TryGetValue(error, out _)) LogError("a task that nobody awaited has failed", error);
-            }
+            foreach (var error in arguments.Exception.InnerExceptions) ReportFailedTask(error);
         };
     }
 
@@ -48,6 +46,23 @@ internal static class ProcessExit
         if (UnseenErrors.TryRemove(key, out var error)) ReportFailure("a call that nobody awaited has failed", error);
     }
 
+    private static void ReportFailedTask(Exception error)
+    {
+        if (CallErrors.Remove(error)) ReportFailure("a task that nobody awaited has failed", error);
+    }
+
+    // A finalizer raises UnobservedTaskException, and none runs during ProcessExit. An error that only a pending
+    // finalizer keeps alive is still in a ConditionalWeakTable, but no longer in a WeakReference.
+    private static void ReportFailedTasks()
+    {
+        if (!CallErrors.Any()) return;
+        GC.Collect();
+        foreach (var (error, reference) in CallErrors)
+        {
+            if (!reference.IsAlive) ReportFailedTask(error);
+        }
+    }
+
     private static void FinishCalls()
     {
         isExiting = true;
@@ -58,6 +73,7 @@ internal static class ProcessExit
                 "the exit left calls unfinished", new TimeoutException($"{pendingCallCount} calls have not ended"));
         }
         foreach (var key in UnseenErrors.Keys) ReportIfUnseen(key);
+        ReportFailedTasks();
         if (Volatile.Read(ref reportCount) > 0 && Environment.ExitCode == 0) Environment.ExitCode = 1;
     }
 
@@ -68,7 +84,7 @@ internal static class ProcessExit
 
         public UnseenFailure(Exception error)
         {
-            CallErrors.AddOrUpdate(error, null);
+            CallErrors.AddOrUpdate(error, new(error));
             // The process may end before the code that awaits the call can handle its error.
             if (isExiting) ReportFailure("a call has failed during the exit", error);
             else UnseenErrors[key] = error;

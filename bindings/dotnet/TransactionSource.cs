@@ -187,7 +187,11 @@ public abstract class TransactionSource
 
     private static class ResultType<T>
     {
-        public static readonly bool IsAsynchronous =
-            typeof(T).GetMember("GetAwaiter").Length + typeof(T).GetMember("GetAsyncEnumerator").Length > 0;
+        public static readonly bool IsAsynchronous = ContainsAwaitable(typeof(T));
+
+        private static bool ContainsAwaitable(Type type) =>
+            type.GetMember("GetAwaiter").Length + type.GetMember("GetAsyncEnumerator").Length > 0
+            || (type.IsArray && ContainsAwaitable(type.GetElementType()!))
+            || (!type.IsSubclassOf(typeof(Delegate)) && type.GenericTypeArguments.Any(ContainsAwaitable));
     }
 }

@@ -36,7 +36,7 @@ func (s *source) Begin(options *BeginOptions) *Transaction {
 
 // Run calls function on this goroutine, commits, and repeats both after a rejection. The writes of at most one call are
 // applied, so function should have no other effects. If it fails or panics, nothing is written, and that is passed on
-// once its reads are known to be current.
+// once its reads are known to be current. It must wait for every goroutine that uses the transaction.
 //
 // If ctx ends while the commit is pending, the error is ErrUnknownOutcome. Do not run the transaction again then, but
 // pass the CommitID of the Error to GetOutcome. An error that matches the one of ctx means that nothing was written.
@@ -53,7 +53,7 @@ func (s *source) RunWithRecord(ctx context.Context, record *RunRecord, function 
 }
 
 // ReserveRun takes the next position in the order of a cached session, without waiting. Call the returned function
-// once, on any goroutine: it does what RunWithRecord does. Until then, later calls of the session wait for it.
+// once, on any goroutine: it does what RunWithRecord does. Until then or the end of ctx, later calls wait for it.
 //
 //	run := session.ReserveRun(ctx, nil)
 //	go func() { results <- run(buyPotion) }()
@@ -61,20 +61,36 @@ func (s *Session) ReserveRun(ctx context.Context, record *RunRecord) func(func(*
 	if ctx.Err() != nil {
 		return func(func(*Transaction) error) error { return newContextError(ctx, true) }
 	}
-	type reservation struct {
-		turn   future
-		isUsed atomic.Bool
+	ctx, cancel := context.WithCancel(ctx)
+	turn := s.beginRun(ctx, record)
+	var once sync.Once
+	var err error
+	runOnce := func(function func(*Transaction) error) error {
+		once.Do(func() { err = s.runAttempts(ctx, turn, function) })
+		return err
 	}
-	reserved := &reservation{turn: s.beginRun(ctx, record)}
-	runtime.SetFinalizer(reserved, func(collected *reservation) { C.tillerkv_free_future(collected.turn) })
+	// Gives up the position if the caller has not used it.
+	go func() {
+		<-ctx.Done()
+		_ = runOnce(func(*Transaction) error { return newContextError(ctx, true) })
+	}()
+	reserved := &reservation{cancel: cancel}
+	runtime.SetFinalizer(reserved, (*reservation).cancelContext)
 	return func(function func(*Transaction) error) error {
 		if reserved.isUsed.Swap(true) {
 			return &Error{Code: ErrInvalidArgument, Message: "the result of ReserveRun was called twice"}
 		}
-		runtime.SetFinalizer(reserved, nil)
-		return s.runAttempts(ctx, reserved.turn, function)
+		defer reserved.cancelContext()
+		return runOnce(function)
 	}
 }
+
+type reservation struct {
+	cancel context.CancelFunc
+	isUsed atomic.Bool
+}
+
+func (r *reservation) cancelContext() { r.cancel() }
 
 func (s *source) beginRun(ctx context.Context, record *RunRecord) future {
 	defer runtime.KeepAlive(s.handle)
@@ -132,8 +148,10 @@ func (run *runState) runAttempt(ctx context.Context, function func(*Transaction)
 			_ = recover()
 		}
 	}()
-	run.err = function(newTransaction(&handle{id: attempt}))
+	tx := newTransaction(&handle{id: attempt})
+	run.err = function(tx)
 	hasFailed = run.err != nil
+	tx.hasStartedCommit.Store(!hasFailed)
 }
 
 // A RunRecord receives the outcome of a run, however that ends. The zero value is ready for use. Another run may use

@@ -5,12 +5,15 @@ import "C"
 
 import (
 	"context"
+	"log"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 )
 
 // A Transaction buffers writes until its commit, and its reads see them. After a call with an invalid argument, the
-// commit fails with the same error, so the results of the writes may be ignored.
+// commit fails with the same error, so the results of the writes may be ignored. A write after the start of
+// the commit fails alone, and is logged.
 type Transaction struct {
 	Reader
 	hasStartedCommit atomic.Bool
@@ -20,57 +23,66 @@ func newTransaction(owned *handle) *Transaction {
 	return &Transaction{Reader: Reader{rowReader{handle: owned}}}
 }
 
+// checkWrite logs an error that comes too late for the commit to repeat it.
+func (tx *Transaction) checkWrite(nativeError *C.tillerkv_error) error {
+	err := tx.checkError(nativeError)
+	if err != nil && tx.hasStartedCommit.Load() {
+		log.Printf("tillerkv: a write came after the commit had started, and is not part of it:\n%s", debug.Stack())
+	}
+	return err
+}
+
 // WithoutConflicts returns a view whose reads cause no conflict: the transaction commits even if they are outdated.
 func (tx *Transaction) WithoutConflicts() *Reader { return &Reader{rowReader{tx.handle, true}} }
 
 // Set stores an empty value if value is nil.
 func (tx *Transaction) Set(key, value []byte) error {
-	return tx.checkError(C.tillerkv_set(tx.id, viewBytes(key), viewBytes(value)))
+	return tx.checkWrite(C.tillerkv_set(tx.id, viewBytes(key), viewBytes(value)))
 }
 
 // Clear removes a row.
 func (tx *Transaction) Clear(key []byte) error {
-	return tx.checkError(C.tillerkv_clear(tx.id, viewBytes(key)))
+	return tx.checkWrite(C.tillerkv_clear(tx.id, viewBytes(key)))
 }
 
 // ClearRange removes the rows of a range.
 func (tx *Transaction) ClearRange(keys KeyRange) error {
-	return tx.checkError(C.tillerkv_clear_range(tx.id, viewBytes(keys.Begin), viewBytes(keys.End)))
+	return tx.checkWrite(C.tillerkv_clear_range(tx.id, viewBytes(keys.Begin), viewBytes(keys.End)))
 }
 
 // Add adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps.
 func (tx *Transaction) Add(key []byte, delta int64) error {
-	return tx.checkError(C.tillerkv_add(tx.id, viewBytes(key), C.int64_t(delta)))
+	return tx.checkWrite(C.tillerkv_add(tx.id, viewBytes(key), C.int64_t(delta)))
 }
 
 // SetMax raises the integer of Add to value without reading it. An absent key takes value.
 func (tx *Transaction) SetMax(key []byte, value int64) error {
-	return tx.checkError(C.tillerkv_set_max(tx.id, viewBytes(key), C.int64_t(value)))
+	return tx.checkWrite(C.tillerkv_set_max(tx.id, viewBytes(key), C.int64_t(value)))
 }
 
 // SetMin lowers the integer of Add to value without reading it. An absent key takes value.
 func (tx *Transaction) SetMin(key []byte, value int64) error {
-	return tx.checkError(C.tillerkv_set_min(tx.id, viewBytes(key), C.int64_t(value)))
+	return tx.checkWrite(C.tillerkv_set_min(tx.id, viewBytes(key), C.int64_t(value)))
 }
 
 // SetVersionstampedKey sets key with its 8 bytes at offset replaced by the big-endian commit version.
 func (tx *Transaction) SetVersionstampedKey(key []byte, offset uint32, value []byte) error {
-	return tx.checkError(C.tillerkv_set_versionstamped_key(tx.id, viewBytes(key), C.uint32_t(offset), viewBytes(value)))
+	return tx.checkWrite(C.tillerkv_set_versionstamped_key(tx.id, viewBytes(key), C.uint32_t(offset), viewBytes(value)))
 }
 
 // AppendRow sets a key under prefix that sorts in commit order. Appends never conflict with each other.
 func (tx *Transaction) AppendRow(prefix, value []byte) error {
-	return tx.checkError(C.tillerkv_append_row(tx.id, viewBytes(prefix), viewBytes(value)))
+	return tx.checkWrite(C.tillerkv_append_row(tx.id, viewBytes(prefix), viewBytes(value)))
 }
 
 // SetAnnotation logs up to 256 bytes with the commit's writes. The last call counts.
 func (tx *Transaction) SetAnnotation(annotation []byte) error {
-	return tx.checkError(C.tillerkv_set_annotation(tx.id, viewBytes(annotation)))
+	return tx.checkWrite(C.tillerkv_set_annotation(tx.id, viewBytes(annotation)))
 }
 
 // AddReadConflictRange makes the transaction conflict as if it had read keys at its snapshot.
 func (tx *Transaction) AddReadConflictRange(keys KeyRange) error {
-	return tx.checkError(C.tillerkv_add_read_conflict_range(tx.id, viewBytes(keys.Begin), viewBytes(keys.End)))
+	return tx.checkWrite(C.tillerkv_add_read_conflict_range(tx.id, viewBytes(keys.Begin), viewBytes(keys.End)))
 }
 
 // Commit returns the commit version. After ErrUnknownOutcome, another call resends the same commit.

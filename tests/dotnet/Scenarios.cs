@@ -50,6 +50,8 @@ internal sealed class Scenarios(string addresses)
         await ExpectError<ArgumentException>(async () => await await db.RunAsync(tx => new ValueTask(ReadAndAdd(tx))));
         await ExpectError<ArgumentException>(
             () => db.RunAsync(new Action<Transaction>(async tx => await ReadAndAdd(tx))));
+        await ExpectError<ArgumentException>(
+            async () => await db.RunAsync(tx => Enumerable.Repeat(tx, 2).Select(ReadAndAdd)));
         using var cancellation = new CancellationTokenSource();
         var addAndCancel = (Action<Transaction>)AddOne + (_ => cancellation.Cancel());
         await ExpectError<OperationCanceledException>(
@@ -126,7 +128,9 @@ internal sealed class Scenarios(string addresses)
         await db.CloseAsync();
     }
 
-    public void DiscardFailedTask()
+    public void DiscardFailedTask() => StartFailingTask();
+
+    public void CollectFailedTask()
     {
         var task = StartFailingTask();
         for (; task.IsAlive; GC.Collect()) Thread.Sleep(1);

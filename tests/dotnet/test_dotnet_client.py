@@ -55,12 +55,9 @@ def test_call_after_the_function_is_reported(run_scenario):
     assert "await every task" in run_scenario("WriteAfterTheFunction").stderr
 
 
-def test_unseen_failure_is_reported_at_the_exit(run_scenario):
-    assert "system key" in run_scenario("LeaveFailureUnseen", expected_exit_code=1).stderr
-
-
-def test_failure_of_a_collected_task_is_reported(run_scenario):
-    assert "system key" in run_scenario("DiscardFailedTask").stderr
+@pytest.mark.parametrize("name", ["LeaveFailureUnseen", "DiscardFailedTask", "CollectFailedTask"])
+def test_unseen_failure_is_reported_once(run_scenario, name):
+    assert run_scenario(name, expected_exit_code=1).stderr.count("system key") == 1
 
 
 def test_tuple_has_the_bytes_of_other_clients(run_scenario):

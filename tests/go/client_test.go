@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log"
 	"math/rand"
 	"os"
 	"reflect"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -210,6 +212,17 @@ func TestReservationRunsOnceAndADroppedOneIsCollected(t *testing.T) {
 	expectEqual(t, readCount(db), 1)
 }
 
+func TestCancelledReservationBlocksNoLaterCall(t *testing.T) {
+	db := connectDatabase(t)
+	session := openCachedSession(t, db)
+	ctx, cancel := context.WithTimeout(background, time.Hour)
+	run := session.ReserveRun(ctx, nil)
+	cancel()
+	expectError(t, session.Run(background, addOne), nil)
+	expectError(t, run(addOne), context.Canceled)
+	expectEqual(t, readCount(db), 1)
+}
+
 func TestSessionOutlivesItsCollectedDatabase(t *testing.T) {
 	db := connectDatabase(t)
 	session := openCachedSession(t, requireValue(Connect(os.Getenv("TEST_ADDRESSES"), nil)))
@@ -222,7 +235,11 @@ func TestSessionOutlivesItsCollectedDatabase(t *testing.T) {
 func TestRetainedTransactionFailsAfterItsRun(t *testing.T) {
 	var retained *Transaction
 	expectError(t, connectDatabase(t).Run(background, func(tx *Transaction) error { retained = tx; return nil }), nil)
+	var output strings.Builder
+	log.SetOutput(&output)
+	defer log.SetOutput(os.Stderr)
 	expectError(t, addOne(retained), ErrClosed)
+	expectEqual(t, strings.Contains(output.String(), "addOne"), true)
 }
 
 func TestFailedRunCancelsItsWatches(t *testing.T) {
