@@ -6,33 +6,42 @@
 namespace tillerkv {
 namespace {
 
-// Further requests get `overloaded`, and their clients repeat them.
-constexpr std::size_t kMaxPendingCountPerClient = 1024;
-constexpr std::size_t kMaxPendingCount = 8192;
+// Bounds the messages of idle feeds. Further requests wait in arrival order, so that no feed starves.
+constexpr std::size_t kMaxStartedCount = 2048;
+constexpr std::size_t kMaxWaitingBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{8} << 20;
 
 }  // namespace
 
 void LogPageService::handle_request(ChannelId id, const Channel& channel, const proto::LogPageRequest& request) {
-  if (const Result<void> admission = admit_request(id, channel, request); !admission) {
+  if (const Result<void> admission = admit_request(channel, request); !admission) {
     return send_error(id, request.id(), admission.error());
   }
-  ++pending_counts_[id];
-  ++total_pending_count_;
-  store_.get_log_reader().read_page(
-      {request.range().begin(), request.range().end(), request.after_version(), request.until_version()},
-      std::bind_front(&LogPageService::handle_page, this, id, request.id(), request.after_version()));
+  waiting_requests_.push_back(
+      {id,
+       request.id(),
+       {request.range().begin(), request.range().end(), request.after_version(), request.until_version()}});
+  waiting_bytes_ += waiting_requests_.back().count_bytes();
+  start_requests();
 }
 
-Result<void> LogPageService::admit_request(ChannelId id, const Channel& channel,
-                                           const proto::LogPageRequest& request) const {
+Result<void> LogPageService::admit_request(const Channel& channel, const proto::LogPageRequest& request) const {
   RETURN_IF_ERROR(validate_log_range(request.range().begin(), request.range().end(), channel.get_peer_role()));
-  const std::size_t pending_count = pending_counts_.contains(id) ? pending_counts_.at(id) : 0;
-  if (pending_count >= kMaxPendingCountPerClient || total_pending_count_ >= kMaxPendingCount) {
-    return make_error(ErrorCode::overloaded, "the node serves {} change feeds, {} of them for this client",
-                      total_pending_count_, pending_count);
+  if (waiting_bytes_ >= kMaxWaitingBytes) {
+    return make_error(ErrorCode::overloaded, "{} change feeds wait at the node", waiting_requests_.size());
   }
   return check_delivery(channel, request.after_version());
+}
+
+void LogPageService::start_requests() {
+  for (; started_count_ < kMaxStartedCount && !waiting_requests_.empty(); waiting_requests_.pop_front()) {
+    waiting_bytes_ -= waiting_requests_.front().count_bytes();
+    auto& [id, request_id, query] = waiting_requests_.front();
+    if (!channels_.find_channel(id)) continue;
+    ++started_count_;
+    const auto callback = std::bind_front(&LogPageService::handle_page, this, id, request_id, query.after_version);
+    store_.get_log_reader().read_page(std::move(query), callback);
+  }
 }
 
 Result<void> LogPageService::check_delivery(const Channel& channel, Version after_version) const {
@@ -48,8 +57,8 @@ Result<void> LogPageService::check_delivery(const Channel& channel, Version afte
 
 void LogPageService::handle_page(ChannelId id, std::uint64_t request_id, Version after_version,
                                  Result<EncodedLogPage>& page) {
-  --total_pending_count_;
-  if (--pending_counts_.at(id) == 0) pending_counts_.erase(id);
+  --started_count_;
+  start_requests();
   Channel* channel = channels_.find_channel(id);
   if (!channel) return;
   if (!page) return send_error(id, request_id, page.error());

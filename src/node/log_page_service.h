@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <deque>
 
 #include "node/point_authenticator.h"
 #include "protocol/channel_server.h"
@@ -18,7 +18,16 @@ class LogPageService {
   void handle_request(ChannelId id, const Channel& channel, const proto::LogPageRequest& request);
 
  private:
-  Result<void> admit_request(ChannelId id, const Channel& channel, const proto::LogPageRequest& request) const;
+  struct WaitingRequest {
+    std::size_t count_bytes() const { return sizeof(*this) + query.begin.size() + query.end.size(); }
+
+    ChannelId channel_id;
+    std::uint64_t request_id;
+    LogPageQuery query;
+  };
+
+  Result<void> admit_request(const Channel& channel, const proto::LogPageRequest& request) const;
+  void start_requests();
   // Applies to a request, and again to its page.
   Result<void> check_delivery(const Channel& channel, Version after_version) const;
   void handle_page(ChannelId id, std::uint64_t request_id, Version after_version, Result<EncodedLogPage>& page);
@@ -28,8 +37,9 @@ class LogPageService {
   const ChannelServer& channels_;
   CommitPoint& known_point_;
   PointAuthenticator& authenticator_;
-  std::map<ChannelId, std::size_t> pending_counts_;
-  std::size_t total_pending_count_ = 0;
+  std::deque<WaitingRequest> waiting_requests_;
+  std::size_t waiting_bytes_ = 0;
+  std::size_t started_count_ = 0;
 };
 
 }  // namespace tillerkv

@@ -123,30 +123,38 @@ TEST_F(ChangeFeedTest, StoppedConsumerDoesNotRetainTheLogAndGetsTooOld) {
   EXPECT_EQ(get_result_name(wait_for(feed.read_batch())), "transaction_too_old");
 }
 
-TEST_F(ChangeFeedTest, EachOfManyFeedsReceivesOnlyItsOwnRange) {
-  constexpr int kFeedCount = 1100;  // More than a node serves at a time for one client.
+Future<Change> read_next_change(ChangeFeed feed) {
+  while (true) {
+    Result<ChangeBatch> batch = co_await feed.read_batch();
+    if (!batch) co_return std::unexpected(std::move(batch.error()));
+    if (!batch->changes.empty()) co_return std::move(batch->changes.front());
+  }
+}
+
+TEST_F(ChangeFeedTest, EachOfManyIdleFeedsSoonReceivesOnlyItsOwnRange) {
+  constexpr int kFeedCount = 3000;  // More than a node passes on at a time.
   start_feed_cluster();
   const Database database = connect_client(get_follower());
   const Version after_version = expect_commit();
   const Transaction transaction = database.begin();
-  std::vector<ChangeFeed> feeds;
+  std::deque<Future<Change>> reads;
   for (int index = 0; index < kFeedCount; ++index) {
     const std::string key = fmt::format("feed/{}", index);
-    require_value(transaction.add(key, index));
-    feeds.push_back(database.read_changes(key, get_successor_key(key), after_version));
+    if (index % 10 == 0) require_value(transaction.add(key, index));
+    reads.push_back(read_next_change(database.read_changes(key, get_successor_key(key), after_version)));
   }
-  require_value(wait_for(transaction.commit()));
   run_for(200ms);
 
-  std::vector<Future<ChangeBatch>> reads;
-  reads.reserve(feeds.size());
-  for (const ChangeFeed& feed : feeds) reads.push_back(feed.read_batch());
+  require_value(wait_for(transaction.commit()));
+  run_for(500ms);
 
-  for (int index = 0; index < kFeedCount; ++index) {
-    const ChangeBatch batch = require_value(wait_for(std::move(reads[index])));
-    ASSERT_EQ(batch.changes.size(), 1U);
-    EXPECT_THAT(batch.changes[0].mutations, ElementsAre(testing::Field(&ChangeMutation::delta, index)));
+  for (int index = 0; index < kFeedCount; index += 10) {
+    ASSERT_TRUE(reads[index].await_ready()) << index;
+    EXPECT_THAT(require_value(reads[index].await_resume()).mutations,
+                ElementsAre(testing::Field(&ChangeMutation::delta, index)));
   }
+  database.close();
+  EXPECT_EQ(get_result_name(wait_for(std::move(reads[1]))), "closed");
 }
 
 TEST_F(ChangeFeedTest, LogPageHasTheClientRowInTheBatchOfItsCommit) {
