@@ -10,6 +10,8 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
+// A replica sends its version about every 100 ms while it has subscriptions, so it rarely needs a probe.
+constexpr FailureDetector::Options kDetection{.min_timeout = 300ms, .max_timeout = kIdleTimeout};
 constexpr Duration kProgressInterval = 500ms;
 // The leader slows commits before the second-best replica of a shard lags this much, so another one is better.
 constexpr std::size_t kLagCheckCount = 5;
@@ -47,12 +49,35 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
   if (!progress_timer_->is_pending()) progress_timer_->start(kProgressInterval);
   if (!selected || selected->channel) return selected;
   selected->committed_indexes.clear();
+  if (!selected->detector) selected->detector = create_detector(*selected);
   selected->channel = std::make_unique<Channel>(
       loop_, loop_.connect(directory_.find_address(selected->name), Service::watch), directory_.get_identity(),
       kIdleTimeout, Role::server,
       Channel::Handlers{.handle_message = std::bind_front(&NotifierPool::handle_message, this, std::ref(*selected)),
                         .handle_close = std::bind_front(&NotifierPool::handle_close, this, std::ref(*selected))});
   return selected;
+}
+
+std::unique_ptr<FailureDetector> NotifierPool::create_detector(Replica& replica) {
+  return std::make_unique<FailureDetector>(
+      loop_, kDetection,
+      FailureDetector::Handlers{
+          .send_probe = [&replica](std::uint64_t id) { replica.channel->send_message(create_ping(id)); },
+          .handle_change = [this, &replica] { handle_suspicion_change(replica); },
+          .is_receiving = [&replica] { return replica.channel->take_transfer_progress(); },
+          .owes_reply = handlers_.has_registrations});
+}
+
+// After a loss, all nodes register again at once, which can silence the remaining replicas. Leaving those too would
+// repeat that load, so a silence that began after a recent loss has the whole kIdleTimeout.
+void NotifierPool::handle_suspicion_change(Replica& replica) {
+  if (!replica.detector->is_suspected()) return;
+  const Duration timeout = replica.detector->get_timeout();
+  const Instant silence_start = loop_.get_time() - timeout;
+  if (first_loss_time_ && silence_start > *first_loss_time_ && silence_start < *first_loss_time_ + kBackoffDuration)
+    return;
+  count_probe("watch_replica_suspected");
+  handle_close(replica, format_error(ErrorCode::timeout, "received nothing for {} ms", to_milliseconds(timeout)));
 }
 
 bool NotifierPool::is_shard_lost(const proto::Shard& shard) const {
@@ -69,6 +94,9 @@ bool NotifierPool::is_shard_lost(const proto::Shard& shard) const {
 }
 
 Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& message) {
+  if (message.has_ping()) replica.detector->record_probe_reply(message.ping().id());
+  replica.detector->record_arrival();
+  if (message.has_ping()) return {};
   if (!message.has_watch_reply() || message.watch_reply().id() != 0) return handlers_.handle_message(replica, message);
   const std::uint64_t index = message.watch_reply().point().index();
   replica.committed_indexes.push_back(directory_.get_commit_point().index);
@@ -86,6 +114,8 @@ Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& mess
 void NotifierPool::handle_close(Replica& replica, const Error& cause) {
   count_probe("watch_replica_lost");
   replica.channel.reset();
+  replica.detector->stop_monitoring();
+  if (first_loss_time_ < loop_.get_time() - kBackoffDuration) first_loss_time_ = loop_.get_time();
   replica.loss_count = std::min(replica.loss_count + 1, kShardReplicaCount);
   avoid_replica(replica);
   handlers_.handle_loss(replica, cause);

@@ -6,18 +6,20 @@
 #include <memory>
 #include <optional>
 
+#include "runtime/failure_detector.h"
 #include "table/client/replica_discovery.h"
 
 namespace tillerkv {
 
-// Connections to the Service::watch of shard replicas, opened on demand. A replica that is about 2 s behind the log
-// is disconnected, and one that has failed is avoided for a while.
+// Connections to the Service::watch of shard replicas, opened on demand. A replica that is silent, or about 2 s
+// behind the log, is disconnected, and one that has failed is avoided for a while.
 class NotifierPool {
  public:
   // Lives as long as the pool.
   struct Replica {
     std::string name;
-    std::unique_ptr<Channel> channel;  // Null after a loss, until the replica is selected again.
+    std::unique_ptr<Channel> channel;           // Null after a loss, until the replica is selected again.
+    std::unique_ptr<FailureDetector> detector;  // Null until the first selection.
     std::optional<Instant> failure_time;
     int loss_count = 0;  // Of channels, since the replica last passed a progress check or its backoff expired.
     // The committed index of the log at each of the last progress checks, oldest first.
@@ -45,12 +47,15 @@ class NotifierPool {
  private:
   Result<void> handle_message(Replica& replica, proto::Message& message);
   void handle_close(Replica& replica, const Error& cause);
+  std::unique_ptr<FailureDetector> create_detector(Replica& replica);
+  void handle_suspicion_change(Replica& replica);
   void check_progress();
 
   EventLoop& loop_;
   const ReplicaDiscovery& directory_;
   Handlers handlers_;
   std::map<std::string, Replica> replicas_;  // By name.
+  std::optional<Instant> first_loss_time_;   // Of the newest group of losses.
   std::unique_ptr<Timer> progress_timer_;
 };
 

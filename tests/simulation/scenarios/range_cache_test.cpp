@@ -336,6 +336,26 @@ TEST_F(RangeCacheTest, ReloadsOnlyRangesThatWereWrittenWhileItsReplicaWasSilent)
   EXPECT_EQ(probe_counts["cached_range_reloaded"], 3);
 }
 
+TEST_F(RangeCacheTest, LeavesPausedReplicaBeforeIdleTimeoutButNotItsReplacement) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  start_cache(get_follower());
+  add_actor_ranges();
+  expect_current_ranges();
+  Machine* const first_table = subscribed_table_;
+
+  first_table->host->set_paused(true);
+  expect_current_ranges(/*timeout=*/400ms);
+  first_table->host->set_paused(false);
+  run_for(1s);
+  Machine* const replacement = subscribed_table_;
+  replacement->host->set_paused(true);
+  run_for(700ms);
+
+  EXPECT_NE(replacement, first_table);
+  EXPECT_EQ(subscribed_table_, replacement);
+  expect_current_ranges();
+}
+
 TEST_F(RangeCacheTest, SurvivesCrashedStalledAndReopenedReplicaUnderWrites) {
   start_cluster();
   start_cache(get_follower());

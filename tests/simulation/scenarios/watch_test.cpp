@@ -114,6 +114,20 @@ TEST_F(WatchTest, FirstReadOutlastsTimeoutOfSnapshot) {
   expect_notification(std::move(watch), "watched");
 }
 
+TEST_F(WatchTest, LeavesPausedReplicaBeforeIdleTimeout) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  observe_frames();
+  const Database database = connect_client(get_follower());
+  Future<Version> watch = start_watch(database, "key");
+  run_for(3s);
+  const Duration pause_time = get_time();
+
+  watched_table_->host->set_paused(true);
+  expect_notification(std::move(watch), "key");
+
+  EXPECT_LT(get_time() - pause_time, 500ms);
+}
+
 TEST_F(WatchTest, FailsAtExpiredSnapshot) {
   ClusterOptions options = get_default_options();
   options.table.shard.version_retention = 1s;
