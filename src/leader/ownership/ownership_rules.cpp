@@ -44,14 +44,14 @@ bool check_session_owner(const RequestView& request, const ClientRecord& record,
 
 bool check_claim(const RequestView& request, const ClientRecord& record, const LeaseTable& leases,
                  proto::CommitReply& reply) {
-  const std::uint64_t lease_id = request.ownership->lease_id();
+  const std::uint64_t lease_id = request.lease_id;
   if (!leases.is_live(lease_id)) return reject_request(reply, ErrorCode::lease_ended, "lease {} has ended", lease_id);
   if (record.get_generation() != 0 && record.get_session_token() == request.session_token && !record.is_released()) {
     return true;
   }
   const std::uint64_t owner_id = record.get_lease_id();
   const LeaseTable::Lease* owner = leases.find_lease(owner_id);
-  if (owner && owner->is_live() && owner_id != lease_id && owner_id != request.ownership->expected_owner_id() &&
+  if (owner && owner->is_live() && owner_id != lease_id && owner_id != request.expected_owner_id &&
       is_safeguard_enabled("exclusive_claim")) {
     count_probe("claim_of_owned_session");
     reply.set_lease_row(owner->row.SerializeAsString());
@@ -66,7 +66,7 @@ bool check_claim(const RequestView& request, const ClientRecord& record, const L
 }
 
 bool can_release_session(const RequestView& request, const ClientRecord& record, const LeaseTable& leases) {
-  return request.generation == record.get_generation() && request.ownership->lease_id() == record.get_lease_id() &&
+  return request.generation == record.get_generation() && request.lease_id == record.get_lease_id() &&
          (leases.is_live(record.get_lease_id()) || !is_safeguard_enabled("live_release"));
 }
 

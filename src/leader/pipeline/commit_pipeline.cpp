@@ -255,7 +255,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     return true;
   }
   // Also for a rejection, which a deposed leader would derive from obsolete leases.
-  needs_batch_ |= request.ownership != nullptr;
+  needs_batch_ |= request.concerns_owner_lease();
   if (request.kind == Request::OPEN_LEASE) lease_expiry_.renew_lease(request.ownership->token(), loop_.get_time());
 
   if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "protocol/operations.h"
+#include "protocol/ownership_rows.h"
 
 namespace tillerkv {
 namespace {
@@ -43,7 +44,9 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .read_groups = request.read_groups(),
                    .annotation = request.annotation(),
                    .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
-                   .ownership = request.has_ownership() ? &request.ownership() : nullptr,
+                   .ownership = is_lease_request(request.kind()) ? &request.ownership() : nullptr,
+                   .lease_id = request.ownership().lease_id(),
+                   .expected_owner_id = request.ownership().expected_owner_id(),
                    .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
   view.needs_conflict_version = request.needs_conflict_version();
   view.is_pipelined = request.is_pipelined();
@@ -74,7 +77,9 @@ PendingRequest make_pending_request(proto::CommitRequest request) {
 }
 
 PendingRequest RequestPacker::pack_request(proto::CommitRequest& request, const WriteList& writes) {
-  if (request.kind() != proto::CommitRequest::COMMIT) return make_pending_request(std::move(request));
+  if (request.kind() != proto::CommitRequest::COMMIT && !is_session_opening(request.kind())) {
+    return make_pending_request(std::move(request));
+  }
   PendingRequest pending{.request = view_request(request), .is_storage_shared = true};
   written_keys_.clear();
   visit_mutations(request.mutations(), [this](const Mutation& mutation) {

@@ -44,8 +44,10 @@ struct RequestView {
   WriteList writes;            // The same mutations, as the log stores them.
   std::string_view read_groups;
   std::string_view annotation;
-  const proto::AdminRequest* admin = nullptr;  // Set for the kind ADMIN.
-  const proto::OwnershipRequest* ownership = nullptr;
+  const proto::AdminRequest* admin = nullptr;          // Set for the kind ADMIN.
+  const proto::OwnershipRequest* ownership = nullptr;  // Set if is_lease_request(kind).
+  std::uint64_t lease_id = 0;                          // Not 0 for a claim and for a release.
+  std::uint64_t expected_owner_id = 0;
 
   // Derived from `mutations`.
   std::uint64_t mutation_hash = 0;
@@ -57,6 +59,7 @@ struct RequestView {
   // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
   std::uint32_t sorted_read_count = 0;
 
+  bool concerns_owner_lease() const { return ownership != nullptr || lease_id != 0; }
   GroupedReads get_grouped_reads() const { return {reads, read_groups, snapshot_version, sequence}; }
 };
 
@@ -88,7 +91,7 @@ struct PendingRequest {
 
 PendingRequest make_pending_request(proto::CommitRequest request);
 
-// Stores consecutive small commits in shared blocks, which another thread can read sequentially.
+// Stores consecutive small commits and session openings in shared blocks, which another thread can read sequentially.
 class RequestPacker {
  public:
   // May move from `request`. `writes` encodes its mutations.

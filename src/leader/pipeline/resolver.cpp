@@ -229,7 +229,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
               blocked->rejection.message);
     return std::nullopt;
   }
-  if (request.ownership != nullptr) {
+  if (request.concerns_owner_lease()) {
     if (!leases_.is_loaded()) return MissingRows{.is_lease_table = true};
     if (is_lease_request(request.kind)) {
       decide_lease_change(request, ++assigned_version_, leases_, system_mutations_, reply);
@@ -377,10 +377,10 @@ void Resolver::acknowledge_outcomes(const RequestView& request, ClientRecord& re
     if (request.generation == record.get_generation() && record.is_assignable(request.sequence)) {
       record.record_sequence(request.sequence);
     }
-    if (request.ownership != nullptr && can_release_session(request, record, leases_)) {
+    if (request.lease_id != 0 && can_release_session(request, record, leases_)) {
       count_probe("session_released");
       record.release_session(sealed_version_ + 1);
-      record_owner_change(request.client_id, request.ownership->lease_id(), record);
+      record_owner_change(request.client_id, request.lease_id, record);
     }
   }
 }
@@ -393,7 +393,7 @@ void Resolver::record_owner_change(std::string_view client_id, std::uint64_t old
 
 bool Resolver::open_session(const RequestView& request, Version write_version, ClientRecord& record,
                             proto::CommitReply& reply) {
-  const bool is_claim = request.ownership != nullptr;
+  const bool is_claim = request.lease_id != 0;
   if (is_claim && !check_claim(request, record, leases_, reply)) return false;
   const bool is_repeated =
       record.get_generation() > request.generation && record.get_session_token() == request.session_token;
@@ -409,7 +409,7 @@ bool Resolver::open_session(const RequestView& request, Version write_version, C
       delete_client(request, record);
     } else {
       const std::uint64_t old_lease_id = record.get_lease_id();
-      record.set_owner(is_claim ? request.ownership->lease_id() : 0, sealed_version_ + 1);
+      record.set_owner(request.lease_id, sealed_version_ + 1);
       record_owner_change(request.client_id, old_lease_id, record);
     }
   }
