@@ -118,3 +118,12 @@ Nothing waits for a consumer. Each bound ends subscriptions, and the client resu
 
 A write to a whole range whose rows are not in the log, as a bulk import would be, takes the same path: it ends the
 subscriptions that it overlaps, and its entry in the history makes them reload.
+
+## Leaving a paused replica
+
+A node left a silent replica only at the connection's idle timeout, so its caches and watches stood still for 1 s, including the watch that reports the end of an owner lease.
+A shorter idle timeout would multiply the keepalives of every connection. The node now uses the common failure detector with a minimum of 300 ms, which pings only a silent peer
+and discounts the node's own pauses. In the simulator, caches are current again within 400 ms.
+
+When all nodes leave one replica, their subscriptions can occupy the other replicas' threads for longer than that. A silence that begins within 10 s of a loss therefore still has the whole second.
+That cascade was reasoned, not observed.

@@ -46,3 +46,56 @@ In the last two series, the worst node was often the one that the previous fault
 
 Fetching the tail on the follower's connection, whose congestion window is already open, gained nothing: 4 to 10 ms from the
 recheck to serving, against 2 to 8.5 ms. It also failed the scenarios that count the delays.
+
+## Earlier measurements
+
+These figures are the median / worst in ms, with 40 nodes, 2,000,000 actors and 60,000 commits/s. Bold medians miss their goal, and "none" means no recovery before the next fault.
+
+### 31ea123 on separate machines
+
+| Leader paused 20 times; cached sessions | Result | Goal |
+| --- | --- | --- |
+| Stall of the worst surviving node | **89** / 203 | 60 |
+| Stall of the median node | 45 / 93 | |
+| Recovery of the surviving actors | **1,000** / 3,800 | 200 |
+| Recovery of all actors | **1,800** / 5,900 | 1,500 |
+| Longest reopening of a node's 50,000 sessions | **2,000** | 1,000 |
+| Median latency over the whole run: median node / worst node | **17.7** / 21.1 | 1.25x the floor |
+| p99 over the whole run: median node / worst node | 59 / **469** | 2x the floor |
+| Aborted attempts: median node / worst node | 0.14% / **1.9%** | 1% |
+| Client memory per actor | 3.3 kB | |
+| Takeovers without a fault, in 164 s and during the loading | At most 4 | |
+
+In 9 of the 20 faults, the worst node was the one that the previous fault had hit, 8 s earlier.
+
+### 31ea123 on one machine
+
+Each column is one run with 7 faults of each kind. The cached sessions predate `open_sessions`.
+
+| Fault | Stall, stateless | Recovery, stateless | Stall, cached sessions | Recovery of surviving actors, cached sessions | Goals |
+| --- | --- | --- | --- | --- | --- |
+| Leader SIGTERM | **16** / 38 | 0 / 1,000 | **74** / 92 | **400** / 1,200 | 15; 200 |
+| Leader SIGKILL | **19** / 136 | 0 / 0 | **89** / 120 | **1,400** / none | 15; 200 |
+| Leader paused | 24 / 123 | 100 / 900 | **287** / 380 | **400** / 1,200 | 30; 200 |
+| Leader cut off | 20 / 243 | 100 / 200 | **203** / 506 | **1,200** / 2,400 | 30; 200 |
+| Leader in a one-way partition | | | **146** / 430 | 0 / 800 | 30; 200 |
+| Leader slow | | | 91 / 161 | 400 / none | |
+| Leader and both standbys killed | 75 / 127 | 0 / 200 | **772** / 1,762 | **none** | 150; 1,500 |
+| Successor killed during its takeover | | | 142 / 248 | **none** | 150; 1,500 |
+| Table server killed; one fault | | | **157** | **10,500** | 20; 200 |
+| Table server paused | 16 / 45 | 0 / 0 | **46** / 61 | 0 / 0 | 20; 200 |
+| Table server slow | | | **47** / 160 | 0 / 0 | 20; 200 |
+
+### Against 0.1.0
+
+The two commits ran alternately, three times each, on another such VM: stateless, 5 faults per run, no snapshot reads, verified. Each used
+its own load generator.
+
+```sh
+python3 -m bench.failover --faults leader_sigkill leader_paused --threads 8 --interval 4 --count 5
+```
+
+| Fault | Stall at 05028c2 | Stall at 31ea123 | Recovery at 05028c2 | Recovery at 31ea123 |
+| --- | --- | --- | --- | --- |
+| Leader SIGKILL | 15 / 28 | 14 / 27 | 0 / 700 | 0 / 900 |
+| Leader paused | 356 / 454 | 18 / 236 | 400 / 2,600 | 100 / 1,000 |

@@ -14,8 +14,8 @@ constexpr std::size_t kLargeMessageBytes = std::size_t{1} << 20;
 constexpr Duration kPointInterval = 100ms;
 // Beyond this, each further write to a node ends its subscription.
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
-// Beyond this many in one iteration of the loop, each further match ends its subscription. An iteration must be much
-// shorter than the 1 s of silence after which the nodes leave this replica.
+// Beyond this many in one iteration of the loop, each further match ends its subscription. An iteration should be
+// shorter than the 300 ms of silence after which the nodes leave this replica.
 constexpr std::size_t kMaxMatchCount = 1'000'000;
 constexpr std::size_t kRemovalsPerStep = 1024;
 constexpr Duration kRemovalInterval = 500us;
