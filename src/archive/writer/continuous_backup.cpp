@@ -10,6 +10,8 @@ constexpr Duration kFlushInterval = 500ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kFullBufferDelay = 5ms;
 constexpr Duration kRetryDelay = 1s;
+// No later version is restorable while the writer waits for a version that no replica may hold.
+constexpr Duration kImportReadTimeout = 10s;
 
 // Planning holds the manifest's lock for a time that grows with the retention period.
 Duration choose_planning_interval(const ArchivePolicy& policy) {
@@ -117,21 +119,28 @@ Result<bool> ContinuousBackup::copy_gap_rows() {
   const std::vector<proto::ArchiveGap> gaps = writer_.inspect_manifest(list_open_gaps);
   if (gaps.empty()) return false;
   const proto::ArchiveGap& gap = gaps.front();
+  TransferOptions options = options_;
+  if (gap.is_import()) options.request_timeout = std::min(options.request_timeout, kImportReadTimeout);
   const auto copy_missing_rows = [&](std::optional<Version> version) {
     const std::vector<KeyRange> ranges = writer_.inspect_manifest([&](const ArchiveManifest& manifest) {
       return list_missing_ranges(manifest, gap, version.value_or(UINT64_MAX));
     });
-    return copy_rows(source_, ranges, version, options_, std::bind_front(&ArchiveWriter::add_row_file, &writer_));
+    return copy_rows(source_, ranges, version, options, std::bind_front(&ArchiveWriter::add_row_file, &writer_));
   };
   Result<void> result = copy_missing_rows(gap.is_import() ? std::optional(gap.copy_version()) : std::nullopt);
-  const bool is_unreadable = !result && gap.is_import() && is_version_unreadable(result.error());
-  if (is_unreadable) {
-    options_.report_progress(fmt::format("cannot read the rows that version {} imported: {}; a later copy leaves a gap",
-                                         gap.copy_version(), result.error().message));
-    result = copy_missing_rows(std::nullopt);
+  const auto is_unreadable = [&] { return !result && gap.is_import() && is_version_unreadable(result.error()); };
+  if (is_unreadable()) {
+    // An outage gives the same errors, so only a failure after a successful read of the same rows is final.
+    RETURN_IF_ERROR(copy_missing_rows(std::nullopt));
+    result = copy_missing_rows(gap.copy_version());
   }
-  RETURN_IF_ERROR(result);
-  RETURN_IF_ERROR(writer_.publish_row_files(is_unreadable ? gap.copy_version() : 0));
+  if (is_unreadable()) {
+    options_.report_progress(fmt::format("the archive has a gap: cannot read the rows that version {} imported: {}",
+                                         gap.copy_version(), result.error().message));
+  } else {
+    RETURN_IF_ERROR(result);
+  }
+  RETURN_IF_ERROR(writer_.publish_row_files(result ? 0 : gap.copy_version()));
   return true;
 }
 
