@@ -126,7 +126,7 @@ void CommitForwarder::send_requests() {
     is_due |= get_queue(request_class).window.is_batch_due(now);
   }
   if (!is_due) {
-    if (is_waiting && !batch_timer_->is_pending()) batch_timer_->start(SendWindow::kMaxBatchInterval);
+    if (is_waiting && !batch_timer_->is_pending()) batch_timer_->start(SendWindow::kPollInterval);
     return;
   }
   batch_timer_->cancel();

@@ -18,8 +18,8 @@ namespace tillerkv {
 // See journal/flow-control.md.
 class SendWindow {
  public:
-  // A batch is due at least this often. The owner needs no finer timer, because each reply also wakes it.
-  static constexpr Duration kMaxBatchInterval = 10ms;
+  // How often the owner calls is_batch_due while requests wait. Each request and each reply also wakes it.
+  static constexpr Duration kPollInterval = 10ms;
 
   // Starts a new route, on which nothing is in flight.
   void reset_route() { route_ = {}; }
@@ -67,13 +67,15 @@ class SendWindow {
     const Duration sample = now - route_.timed->send_time;
     route_.timed.reset();
     // A stall is one sample, and raises the estimate by at most an eighth.
-    if (round_trip_ == Duration::zero()) round_trip_ = std::min(sample, kMaxBatchInterval);
+    if (round_trip_ == Duration::zero()) round_trip_ = std::min(sample, kPollInterval);
     round_trip_ += (std::min(sample, 2 * round_trip_) - round_trip_) / (sample < round_trip_ ? 4 : 8);
   }
 
  private:
   // A leader that answers faster has no queue of packets, and waiting for a batch would only add latency.
   static constexpr Duration kMinLimitedRoundTrip = 3ms;
+  // Bounds the wait for a batch. At this round trip, 200 nodes send 5,000 batches per second.
+  static constexpr Duration kMaxLimitedRoundTrip = 40ms;
   static constexpr Duration kStallDuration = 50ms;
   // The initial window, for each batch of a round trip.
   static constexpr std::size_t kInitialCountPerBatch = 4;
@@ -98,7 +100,7 @@ class SendWindow {
     const Duration round_trip = std::max(round_trip_, route_.timed ? now - route_.timed->send_time : Duration::zero());
     if (round_trip < kMinLimitedRoundTrip) return static_cast<double>(batch_count_);
     const std::chrono::duration<double> interval =
-        std::clamp<Duration>(round_trip / batch_count_, 1ns, kMaxBatchInterval);
+        std::max<Duration>(std::min(round_trip, kMaxLimitedRoundTrip) / batch_count_, 1ns);
     return std::min(static_cast<double>(batch_count_), route_.token_count + (now - route_.last_send_time) / interval);
   }
   std::size_t get_count_limit() const {

@@ -93,10 +93,13 @@ void Announcer::update_announcements() {
   }
 }
 
-// Only the nodes that got no reply since the last broadcast need one.
+// Only the nodes that got no reply since the last broadcast need one. The interval grows with the node count, so that
+// the packet rate does not.
 void Announcer::broadcast_version() {
   if (!candidacy_.get_pipeline()) return;
-  broadcast_timer_->start(options_.broadcast_interval);
+  constexpr std::size_t kRecipientsPerInterval = 40;
+  broadcast_timer_->start(options_.broadcast_interval *
+                          std::max<std::size_t>(1, recipients_.size() / kRecipientsPerInterval));
   if (std::exchange(has_new_active_peer_, false)) update_announcements();
   const CommitPoint& point = candidacy_.get_commit_point();
   proto::Announcement announcement;

@@ -6,7 +6,6 @@ namespace tillerkv {
 namespace {
 
 constexpr std::uint64_t kActivityLifetimeTicks = 10;
-constexpr std::size_t kMinBatchCountPerNode = 2;
 
 }  // namespace
 
@@ -27,12 +26,14 @@ std::vector<proto::Announcement> grant_credits(const proto::Announcement& announ
   byte_demands.resize(node_count);
   const std::vector<std::size_t> counts = allocate_credits(options.total_credit_count, count_demands);
   const std::vector<std::size_t> bytes = allocate_credits(options.total_credit_bytes, byte_demands);
+  active_count = std::max<std::size_t>(1, active_count);
+  const std::size_t batch_count =
+      std::max<std::size_t>(1, (options.total_node_batch_count + active_count / 2) / active_count);
   std::vector announcements(peers.get_peers().size(), announcement);
   for (std::size_t index = 0; index < announcements.size(); ++index) {
     announcements[index].set_credit_count(counts[index]);
     announcements[index].set_credit_bytes(bytes[index]);
-    announcements[index].set_batch_count(
-        std::max(kMinBatchCountPerNode, options.total_node_batch_count / std::max<std::size_t>(1, active_count)));
+    announcements[index].set_batch_count(batch_count);
   }
   return announcements;
 }

@@ -80,6 +80,33 @@ TEST_F(FlowControlTest, FortyNodesSendSeveralCommitsInEachPacket) {
   EXPECT_LT(median, 8 * kOneWayDelay);
 }
 
+// The delay stands for the queues of a leader that is limited by packets.
+TEST_F(FlowControlTest, ManyNodesSendOneBatchInEachRoundTrip) {
+  constexpr int kNodeCount = 120;
+  constexpr Duration kDelay = 6ms;
+  constexpr int kRoundTripCount = 16;
+  start_nodes(kNodeCount, kDelay);
+  run_load(10ms, 100ms);
+  latencies_.clear();
+  start_count_ = 0;
+  std::set<std::tuple<std::string, std::string, Duration>> packets;
+  const std::string leader = get_leader().address;
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    if (frame.service == Service::peer && (frame.source_address == leader || frame.target_address == leader)) {
+      packets.emplace(frame.source_address, frame.target_address, get_time());
+    }
+    return false;
+  });
+  const Duration median = run_load(3ms, kRoundTripCount * 4 * kDelay);
+  release_frames();
+
+  // Both directions, including reports and broadcasts.
+  const double packet_ratio = static_cast<double>(packets.size()) / (kNodeCount * kRoundTripCount);
+  fmt::print("RESULT {:.2f} packets per node and round trip; median {} us\n", packet_ratio, median / 1us);
+  EXPECT_LT(packet_ratio, 4);
+  EXPECT_LT(median, 9 * kDelay);
+}
+
 TEST_F(FlowControlTest, ShortRoundTripDelaysNoCommit) {
   start_nodes(40, 250us);
   run_load(650us, 100ms);
