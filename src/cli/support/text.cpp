@@ -10,9 +10,19 @@
 namespace tillerkv::cli {
 
 std::string encode_text(std::string_view bytes) {
-  std::string text;
-  for (const char byte : bytes) text.append(byte == '\\' ? 2 : 1, byte);
-  return escape_bytes(text);
+  constexpr std::string_view kHexDigits = "0123456789abcdef";
+  std::string text(4 * bytes.size(), '\\');
+  char* output = text.data();
+  for (const unsigned char byte : bytes) {
+    if (byte >= ' ' && byte <= '~') {
+      *output = static_cast<char>(byte);
+      output += byte == '\\' ? 2 : 1;
+    } else {
+      output = std::ranges::copy(std::array{'x', kHexDigits[byte / 16], kHexDigits[byte % 16]}, output + 1).out;
+    }
+  }
+  text.resize(output - text.data());
+  return text;
 }
 
 Result<std::string> decode_text(std::string_view text) {
