@@ -116,12 +116,14 @@ Result<void> SimulatedArchiver::record_restores(checker::History& history) {
       versions.push_back(min_version + random() % (max_version - min_version + 1));
   }
   for (const Version version : versions) {
-    checker::Operation read{.kind = checker::OperationKind::get_range, .end = std::string(kSystemKeyBegin)};
+    // The history lacks the writes of the queues, whose keys are the highest.
+    checker::Operation read{.kind = checker::OperationKind::get_range,
+                            .end = checker::WorkloadOptions().key_prefix + "~queue/"};
     std::string rows;
     RETURN_IF_ERROR(
         (*reader)->read_rows(get_whole_key_space(), version, [&](std::string_view key, std::string_view value) {
           append_row(rows, key, value);
-          if (key < kSystemKeyBegin) read.rows.emplace_back(key, value);
+          if (key < read.end) read.rows.emplace_back(key, value);
           return Result<void>();
         }));
     if (version == final_version_ && rows != final_rows_) {
