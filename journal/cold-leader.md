@@ -43,6 +43,9 @@ with 40 engines, 2,000,000 actors, 60,000 commits/s and two faults 9 s apart. Th
 
 During the claims, the leader's thread is still at 0.8 cores, and forms about 380 batches per second with at most 256 claims each.
 
+A lookup now follows one more pointer. In four alternating runs of `leader_pipeline_benchmark` with 2,000,000 clients on a busy machine, a commit took the leader's thread
+1.62 to 1.80 µs with the old cache and 1.72 to 1.92 µs with the new one, so a cost of about 4% is possible.
+
 ## Not built
 
 - **Dropping the generation row** would save one of a claim's three to five rows. `get_owner` would then need either the leader or a client's access to client rows.
