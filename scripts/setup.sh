@@ -83,11 +83,17 @@ build_go_programs() {
   env -C tests/go go test -c -race -o "$PWD/build/go/client_test"
 }
 
+# Usage: create_conda_environment PREFIX PACKAGE...
+# Concurrent steps share micromamba's package cache, so they install one at a time.
+create_conda_environment() {
+  mkdir -p build
+  flock build/micromamba.lock micromamba create --quiet --yes --prefix "$1" --channel conda-forge "${@:2}" >&2
+}
+
 # Installs the .NET SDK into build/dotnet-sdk, which needs micromamba, and puts `dotnet` on the path.
 install_dotnet() {
   export DOTNET_ROOT=$PWD/build/dotnet-sdk/lib/dotnet
-  [[ -x $DOTNET_ROOT/dotnet ]] ||
-    micromamba create --quiet --yes --prefix "$PWD/build/dotnet-sdk" --channel conda-forge dotnet-sdk=8 >&2
+  [[ -x $DOTNET_ROOT/dotnet ]] || create_conda_environment "$PWD/build/dotnet-sdk" dotnet-sdk=8
   export PATH=$DOTNET_ROOT:$PATH DOTNET_CLI_HOME=$PWD/build/dotnet-home DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_NOLOGO=1
   export DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1 DOTNET_GENERATE_ASPNET_CERTIFICATE=0
   export DOTNET_SKIP_WORKLOAD_INTEGRITY_CHECK=1 DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1

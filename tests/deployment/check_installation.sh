@@ -6,6 +6,12 @@ set -euo pipefail
 root=$(dirname "$(dirname "$(dirname "$(readlink -f "$0")")")")
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
+cd "$root"
+source scripts/setup.sh
+python_versions=(3.11 3.12 3.13)
+for version in "${python_versions[@]}"; do
+  create_conda_environment "$directory/$version" "python=$version" pip pytest pytest-xdist anyio gevent uvloop
+done
 cd "$directory"
 
 echo '{}' >package.json
@@ -14,9 +20,7 @@ nice -n 19 npm install --no-audit --no-fund "git+file://$root"
 node --input-type=module --eval 'import { testing } from "tillerkv";
 await (await testing.startCluster()).connect().run((tx) => tx.set("key", "value"));'
 
-for version in 3.11 3.12 3.13; do
-  micromamba create --quiet --yes --prefix "$directory/$version" --channel conda-forge "python=$version" pip pytest \
-    pytest-xdist anyio gevent uvloop
+for version in "${python_versions[@]}"; do
   nice -n 19 "$version/bin/python" -m pip install --quiet --no-index "git+file://$root"
   "$version/bin/python" -m pytest --quiet --numprocesses 4 -o "pythonpath=bench tests/support" "$root/tests/python"
 done
