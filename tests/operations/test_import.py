@@ -210,3 +210,28 @@ def test_import_spreads_over_zones_and_resumes_after_failures(start_cluster, lar
     shards = [shard for shard in run_successfully(cluster, "shards") if shard["begin"].startswith("large/0")]
     assert len({name for shard in shards for name in shard["replicas"]} - {drained_name}) == 5
     wait_until(lambda: count_staged_files(cluster) == 0, "the removal of the staged files")
+
+
+def test_import_completes_while_zone_is_down(start_cluster, tmp_path):
+    cluster = start_cluster("--zones", 3, "--tables", 6, *FAST_MOVES)
+    absent_tables = [table for table in cluster.tables if table.get_option("--zone") == "zone-0"]
+    for table in absent_tables:
+        table.stop_process()
+    rows = generate_rows(b"p/", 2000, 20_000)
+    require_success(cluster, "import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", rows))
+    assert read_prefix(cluster, b"p/") == sorted(rows)
+
+    for table in absent_tables:
+        table.start_if_stopped()
+    version = require_success(cluster, "set", "later", "")["version"]
+    wait_until(
+        lambda: all((table.get("applied_version") or 0) >= version for table in cluster.get_status()["tables"]),
+        "the replay of the publication",
+        timeout=300,
+    )
+    cluster.wait_until_healthy(needs_history=False, timeout=300)
+    for table in cluster.tables:
+        if table not in absent_tables:
+            table.stop_process()
+    with tillerkv.connect(cluster.addresses) as db:
+        assert db.snapshot(allow_stale=True).get_range(b"p/", b"p0") == sorted(rows)

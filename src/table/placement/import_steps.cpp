@@ -192,7 +192,9 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     shard.set_begin(topology.shards(index).begin());
     shard.set_end(std::string(get_shard_end(topology, index)));
     for (std::string& name : list_staging_servers(view, topology.shards(index))) shard.add_servers(std::move(name));
-    shard.set_is_moving(!topology.shards(index).incoming().empty());
+    shard.set_is_moving(std::ranges::any_of(topology.shards(index).incoming(), [&](const std::string& name) {
+      return contains_name(shard.servers(), name);
+    }));
     const std::string bytes = shard.SerializeAsString();
     reply.set_layout_hash(XXH3_64bits_withSeed(bytes.data(), bytes.size(), reply.layout_hash()));
   }

@@ -94,6 +94,19 @@ TEST_F(ImportTest, PartIsSentAgainAfterAllItsReplicasAreDrained) {
   EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
 }
 
+TEST_F(ImportTest, AbsentReplicaCopiesPublishedRowsBeforeItServesThem) {
+  begin_parts(3, 1);
+  get_cluster().kill_process(get_table(0));
+  require_value(wait_for(stage_part(0)));
+  const Version version = require_value(publish_job());
+  get_cluster().start_process(get_table(0));
+  run_for(20s);
+  for (const int index : {1, 2}) get_cluster().kill_process(get_table(index));
+  auto snapshot = require_value(wait_for(database_->snapshot({.allow_stale = true})));
+  EXPECT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
+  EXPECT_GE(snapshot.get_version(), version);
+}
+
 TEST_F(ImportTest, UnflushedPublicationSurvivesPowerLoss) {
   begin_parts(3, 1);
   require_value(wait_for(stage_part(0)));

@@ -120,6 +120,78 @@ TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
   }
 }
 
+class StandbyClusterTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    for (const Restore::Step step : {Restore::BEGIN, Restore::FINISH}) {
+      proto::CommitRequest request = make_step(step);
+      request.mutable_admin()->mutable_restore()->set_skipped_count(kMinSkippedCount);
+      request.mutable_admin()->mutable_restore()->set_is_standby(true);
+      ASSERT_EQ(execute_step(request), "success");
+      first_version = commit_batch();
+    }
+  }
+
+  // Moves the cursor to the version after `cursor_version`.
+  static proto::CommitRequest make_replay(Version cursor_version, Version read_version = 0) {
+    proto::CommitRequest request = make_step(Restore::REPLAY);
+    request.mutable_admin()->mutable_restore()->mutable_cursor()->set_version(cursor_version + 1);
+    request.mutable_admin()->mutable_cursor_condition()->set_cursor_version(cursor_version);
+    request.mutable_admin()->mutable_cursor_condition()->set_read_version(read_version);
+    return request;
+  }
+
+  Version first_version = 0;
+};
+
+TEST_F(StandbyClusterTest, ReplayIsConditionalOnCursorAndFencedByPromotion) {
+  EXPECT_GT(first_version, kBackupVersion + kMinSkippedCount);
+  EXPECT_EQ(execute_step(make_replay(kBackupVersion + 1)), "aborted");
+  EXPECT_EQ(execute_step(make_replay(kBackupVersion, first_version)), "success");
+  EXPECT_EQ(execute_step(make_replay(kBackupVersion, first_version)), "aborted");
+  EXPECT_EQ(execute_step(make_replay(kBackupVersion + 2)), "aborted");
+  EXPECT_EQ(execute_step(make_replay(kBackupVersion + 1)), "success");
+  const Version version = commit_batch();
+
+  ArchiveReplay successor(standby);
+  EXPECT_FALSE(successor.replay_mutations(view_request(make_replay(kBackupVersion, first_version)), state));
+  EXPECT_TRUE(successor.replay_mutations(view_request(make_replay(kBackupVersion + 2, version)), state));
+
+  EXPECT_EQ(execute_step(make_step(Restore::PROMOTE)), "success");
+  proto::CommitRequest delayed_finish = make_step(Restore::FINISH);
+  delayed_finish.mutable_admin()->mutable_restore()->set_is_standby(true);
+  EXPECT_EQ(execute_step(delayed_finish), "success");
+  EXPECT_EQ(execute_step(make_replay(kBackupVersion + 2, version)), "invalid_argument");
+}
+
+TEST_F(StandbyClusterTest, PublicationIsConditionalOnCursorAndFencedByPromotion) {
+  const auto check_publication = [&](proto::AdminRequest request) {
+    request.mutable_import_step()->set_step(proto::ImportRequest::PUBLISH);
+    return get_result_name(replay.check_import_step(request, state));
+  };
+  const proto::CommitRequest first_replay = make_replay(kBackupVersion, first_version);
+  EXPECT_EQ(check_publication({}), "invalid_argument");
+  EXPECT_EQ(check_publication(first_replay.admin()), "success");
+  ASSERT_EQ(execute_step(first_replay), "success");
+  EXPECT_EQ(check_publication(first_replay.admin()), "aborted");
+  ASSERT_EQ(execute_step(make_step(Restore::PROMOTE)), "success");
+  EXPECT_EQ(check_publication(make_replay(kBackupVersion + 1).admin()), "invalid_argument");
+  EXPECT_EQ(check_publication({}), "success");
+}
+
+TEST(RestoreValidationTest, ReplayNeedsAdminRoleAndLoggedMutations) {
+  const auto validate_replay = [](const Mutation& mutation, Role role = Role::admin) {
+    proto::CommitRequest request = make_step(Restore::REPLAY);
+    append_mutation(*request.mutable_mutations(), mutation);
+    return get_result_name(validate_commit_request(request, role));
+  };
+  EXPECT_EQ(validate_replay({MutationType::set, "\xff/c/actor", "row"}), "success");
+  EXPECT_EQ(validate_replay({MutationType::set, "key", "value"}, Role::read_write), "permission_denied");
+  EXPECT_EQ(validate_replay({MutationType::set, "\xff\xff/position", ""}), "invalid_argument");
+  EXPECT_EQ(validate_replay({MutationType::clear_range, "key", kKeySpaceEnd}), "invalid_argument");
+  EXPECT_EQ(validate_replay({MutationType::set_versionstamped_key, std::string(12, 0), ""}), "invalid_argument");
+}
+
 TEST(RestoreValidationTest, ImportOfSystemRowsNeedsAdminRole) {
   const auto validate_end = [](std::string_view end, Role role) {
     proto::CommitRequest request;

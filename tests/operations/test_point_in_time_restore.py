@@ -1,0 +1,156 @@
+"""Restores from a continuous archive, compared with a model."""
+
+import os
+import pty
+import random
+import subprocess
+import time
+import types
+
+import pytest
+import tillerkv
+from archive_support import format_time, start_archiver, wait_for_version
+from restore_support import SHORT_LOG, Workload, trim_log
+from test_backup import read_rows, require_failure, require_success
+
+
+@pytest.fixture(scope="module")
+def history(start_shared_cluster, tmp_path_factory):
+    """An archive that was written while the leader, a table server and the archiver were killed."""
+    source = start_shared_cluster()
+    directory = tmp_path_factory.mktemp("history")
+    workload = Workload(source)
+    with workload.run_writers():
+        for server in (source.get_leader(), source.tables[0]):
+            with start_archiver(source, directory / "archive"):
+                workload.wait_for_commits()
+                server.stop_process()
+                workload.wait_for_commits()
+                server.start_if_stopped()
+                import_version = workload.import_rows(directory)
+                wait_for_version(directory / "archive", workload.wait_for_commits())
+    summary = require_success(source, "restore", directory / "archive", "--verify-only")
+    intervals = [range(interval["min_version"], interval["max_version"] + 1) for interval in summary["intervals"]]
+    versions = [version for interval in intervals for version in interval]
+    return types.SimpleNamespace(
+        workload=workload, archive=directory / "archive", versions=versions, import_version=import_version
+    )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_full_restore_equals_model_at_end_of_batch(history, start_cluster, seed):
+    version = random.Random(seed).choice(history.versions)
+    target = start_cluster()
+    result = require_success(target, "restore", history.archive, "--version", version)
+    assert version - 4 < result["backup_version"] <= version  # A batch has at most one commit of each writer.
+    history.workload.check_cluster(target, result["backup_version"])
+
+
+def test_prefix_restore_equals_model_at_any_version(history, start_cluster):
+    target = start_cluster()
+    import_versions = {history.import_version - 1, history.import_version} & set(history.versions)
+    for version in [*random.Random(0).sample(history.versions, 8), *import_versions, history.versions[0]]:
+        require_success(target, "restore", history.archive, "--prefix", "m/", "--version", version, "--yes", "--force")
+        assert read_rows(target) == history.workload.compute_rows(version)
+
+
+def test_version_outside_archive_is_refused_and_default_is_newest(history, start_cluster):
+    target = start_cluster()
+    summary = require_success(target, "restore", history.archive, "--verify-only")
+    for arguments in [
+        ("--version", summary["min_version"] - 1),
+        ("--version", summary["max_version"] + 1),
+        ("--time", "2001-01-01T00:00:00Z"),
+        ("--time", "2201-01-01T00:00:00Z"),
+    ]:
+        for mode in [(), ("--prefix", "m/", "--yes", "--force"), ("--verify-only",)]:
+            assert "is not restorable" in require_failure(target, "restore", history.archive, *arguments, *mode)
+    assert require_success(target, "restore", history.archive)["backup_version"] == summary["max_version"]
+    history.workload.check_cluster(target, summary["max_version"])
+
+
+def test_restored_clusters_reuse_no_number_of_original_or_each_other(start_cluster, tmp_path):
+    def take_numbers(cluster):
+        with tillerkv.connect(cluster.addresses) as db:
+            return db.snapshot().version, db.open_session(b"actor").generation, db.open_lease(b"engine").id
+
+    clusters = [start_cluster() for _ in range(3)]
+    require_success(clusters[0], "backup", tmp_path / "backup")
+    for cluster in clusters[1:]:
+        require_success(cluster, "restore", tmp_path / "backup")
+    for original, first, second in zip(*map(take_numbers, clusters)):
+        assert min(first, second) > original + 2**40 and abs(first - second) > 1000
+
+
+def commit_rows(db, rows, annotation=b""):
+    """Clears the keys whose value is None, and returns the version."""
+    transaction = db.begin()
+    transaction.set_annotation(annotation)
+    for key, value in rows.items():
+        transaction.clear(key) if value is None else transaction.set(key, value)
+    return transaction.commit()
+
+
+def test_prefix_restore_needs_force_only_after_commit_that_also_wrote_outside(start_cluster, tmp_path):
+    cluster, archive = start_cluster(), tmp_path / "archive"
+    with tillerkv.connect(cluster.addresses) as db:
+        with start_archiver(cluster, archive):
+            version = commit_rows(db, {b"alice/sword": b"+3", b"bob/gold": b"9"})
+            (change,) = db.read_changes(b"", b"\xff", after_version=version - 1, until_version=version)
+            time.sleep(0.1)  # Separates the commit times.
+            command = (
+                "restore",
+                archive,
+                "--prefix",
+                "alice/",
+                "--time",
+                format_time(change.commit_time + 0.0005),
+                "--yes",
+            )
+            commit_rows(db, {b"bob/gold": b"8"})
+            wait_for_version(archive, commit_rows(db, {b"alice/sword": b"broken"}))
+            result = require_success(cluster, *command)
+            assert (result["overwritten_rows"], result["crossing_commits"]) == (1, [])
+            assert read_rows(cluster) == [(b"alice/sword", b"+3"), (b"bob/gold", b"8")]
+
+            archived_version = commit_rows(db, {b"alice/sword": None, b"bob/sword": b"+3"}, b"trade:17")
+            wait_for_version(archive, archived_version)
+        transaction = db.begin()
+        transaction.clear_range(b"alice/x", b"b")
+        live_version = transaction.commit()
+
+    process = subprocess.run(cluster.build_command(*command), capture_output=True, text=True, timeout=300)
+    assert process.returncode == 2 and "--force" in process.stdout
+    for text in (f"version {archived_version} at", f"version {live_version} at", '"trade:17"', '"bob/sword"'):
+        assert text in process.stderr
+    assert read_rows(cluster, b"alice/", b"alice0") == []
+    commits = require_success(cluster, *command, "--force")["crossing_commits"]
+    assert [commit["version"] for commit in commits] == [archived_version, live_version]
+    assert read_rows(cluster, b"alice/", b"alice0") == [(b"alice/sword", b"+3")]
+
+
+def test_prefix_restore_finds_trade_between_preview_and_reservation(start_cluster, tmp_path):
+    cluster = start_cluster()
+    controller, terminal = pty.openpty()
+    with tillerkv.connect(cluster.addresses) as db, open(controller) as output, open(terminal):
+        commit_rows(db, {b"alice/sword": b"+3"})
+        require_success(cluster, "backup", tmp_path / "backup")
+        commit_rows(db, {b"alice/gold": b"1"})
+        command = cluster.build_command("restore", tmp_path / "backup", "--prefix", "alice/")
+        with subprocess.Popen(command, stdin=terminal, stderr=terminal, stdout=subprocess.PIPE, text=True) as process:
+            assert "type yes" in next(line for line in output if "type yes" in line or "--force" in line)
+            version = commit_rows(db, {b"alice/sword": None, b"bob/sword": b"+3"})
+            os.write(controller, b"yes\n")
+            assert f"version(s) {version}," in process.communicate(timeout=300)[0]
+        commit_rows(db, {b"alice/gold": b"2"})
+    assert read_rows(cluster) == [(b"alice/gold", b"2"), (b"bob/sword", b"+3")]
+
+
+def test_prefix_restore_needs_force_once_later_commits_are_unknown(start_cluster, tmp_path):
+    cluster = start_cluster(*SHORT_LOG)
+    require_success(cluster, "backup", tmp_path / "backup")
+    trim_log(cluster, require_success(cluster, "set", "alice/gold", 1)["version"])
+    command = ("restore", tmp_path / "backup", "--prefix", "alice/", "--yes")
+    assert "neither the backup nor the live log holds versions" in require_failure(cluster, *command)
+    assert not require_success(cluster, *command, "--force")["are_crossing_commits_known"]
+    assert read_rows(cluster) == []

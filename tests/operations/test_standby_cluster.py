@@ -1,0 +1,118 @@
+"""`tillerkv restore --follow` and `tillerkv promote`."""
+
+import contextlib
+import itertools
+import signal
+
+import pytest
+import tillerkv
+from archive_support import start_archiver
+from local_cluster import wait_until
+from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
+from test_backup import read_rows, require_failure, require_success
+from test_import import write_file
+
+marker_numbers = itertools.count()
+
+
+def wait_until_replayed(source, standby):
+    """Waits for a commit that follows all earlier ones."""
+    marker = str(next(marker_numbers))
+    require_success(source, "set", "marker", marker)
+
+    def has_marker():
+        with contextlib.suppress(tillerkv.Error):
+            return db.snapshot(allow_stale=True, timeout=5).get(b"marker") == marker.encode()
+
+    with tillerkv.connect(standby.addresses) as db:
+        wait_until(has_marker, "the replay of the marker", timeout=300)
+
+
+@contextlib.contextmanager
+def start_follower(source, standby, archive):
+    with BackgroundCommand(standby, "restore", archive, "--follow") as follower:
+        wait_until_replayed(source, standby)
+        yield follower
+
+
+def test_two_followers_under_faults_equal_model_at_promotion(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    workload = Workload(source)
+    with (
+        workload.run_writers(),
+        start_archiver(source, archive),
+        start_follower(source, standby, archive) as first,
+        start_follower(source, standby, archive) as second,
+    ):
+        for server in (standby.get_leader(), standby.tables[0], source.get_leader()):
+            workload.import_rows(tmp_path)
+            server.stop_process()
+            workload.wait_for_commits()
+            second.process.send_signal(signal.SIGSTOP)
+            first.restart_process()
+            server.start_if_stopped()
+            version = workload.wait_for_commits()
+            wait_until_replayed(source, standby)
+            second.process.send_signal(signal.SIGCONT)
+        promoted_version = require_success(standby, "promote")["backup_version"]
+        assert promoted_version >= version
+        assert first.process.wait(300) == second.process.wait(300) == 0
+    workload.check_cluster(standby, promoted_version)
+    assert require_success(standby, "promote")["backup_version"] == promoted_version
+    assert "not a standby cluster" in require_failure(standby, "restore", archive, "--follow")
+
+
+def test_standby_refuses_clients_until_promotion_ends_leases_and_skips_ahead(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    assert "not a standby cluster" in require_failure(source, "promote")
+    with tillerkv.connect(source.addresses) as db:
+        with start_archiver(source, archive), start_follower(source, standby, archive):
+            lease = db.open_lease(b"engine", ttl=600)
+            session = db.open_session(b"actor", lease=lease)
+            session.run(lambda transaction: transaction.set(b"actor", b"replayed"))
+            sequence = session.last_committed_sequence
+            wait_until_replayed(source, standby)
+        expected_rows = read_rows(source)
+        lost_session = db.open_session(b"actor", lease=lease)
+        lost_session.run(lambda transaction: transaction.set(b"actor", b"lost"))
+        lost_sequence = lost_session.last_committed_sequence
+
+    assert standby.wait_until_healthy(needs_history=False)["is_standby_cluster"]
+    path = write_file(tmp_path / "rows.jsonl", [(b"p/1", b"")])
+    for arguments in (
+        ("get", "actor"),
+        ("set", "key", "value"),
+        ("outcome", "actor", 1),
+        ("import", "--prefix", "p/", path),
+    ):
+        assert "standby cluster" in require_failure(standby, *arguments, "--timeout", 1)
+
+    require_success(standby, "promote")
+    assert read_rows(standby) == expected_rows
+    with tillerkv.connect(standby.addresses) as db:
+        assert db.snapshot().version > 2**40
+        assert db.list_leases() == [(lease.id, b"engine", b"", False)]
+        assert db.list_sessions(lease.id) == [b"actor"]
+        successor = db.open_lease(b"engine", ttl=600)
+        session = db.open_session(b"actor", lease=successor)
+        assert min(successor.id, session.generation) > 2**40 and session.last_committed_sequence == sequence
+        session.run(lambda transaction: transaction.set(b"actor", b"promoted"))
+        assert session.last_committed_sequence > lost_sequence + 2**40
+        assert not db.get_outcome(b"actor", lost_sequence).is_committed
+
+
+def test_follower_loads_all_rows_again_after_gap_in_archive(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(*SHORT_LOG), start_cluster(), tmp_path / "archive"
+    workload = Workload(source)
+    with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
+        with workload.run_writers():
+            wait_until_replayed(source, standby)
+            archiver.kill()
+            archiver.wait()
+            version = workload.wait_for_commits()
+        trim_log(source, version)
+        with start_archiver(source, archive), workload.run_writers():
+            wait_until_replayed(source, standby)
+            promoted_version = require_success(standby, "promote")["backup_version"]
+    assert promoted_version > version
+    workload.check_cluster(standby, promoted_version)

@@ -1,0 +1,1 @@
+tillerkv_add_test(restore tillerkv_backup)
