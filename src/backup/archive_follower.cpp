@@ -58,6 +58,10 @@ class Follower {
         RETURN_IF_ERROR(wait_for_commits(*summary));
         continue;
       }
+      const bool was_current = cursor_.archived_version() <= cursor_.version();
+      cursor_.set_archived_version(intervals.back().max_version);
+      // From here on a promotion waits, however long the archive's files take to arrive.
+      if (was_current) RETURN_IF_ERROR(send_mutations(kMaxPendingRequestCount));
       if (!can_replay(*summary, *interval)) return reload_all_rows(intervals.back());
       const Result<void> result =
           archive_.read_commits(get_whole_key_space(), cursor_.version(), interval->max_version, OutsideMutations::none,

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "archive/timestamps.h"
 #include "backup/system_rows.h"
 #include "protocol/restore_state.h"
 
@@ -11,26 +10,28 @@ namespace {
 
 using Restore = proto::AdminRequest::Restore;
 
-// A follower that has not moved the cursor for this long has reached the end of the archive, or is not running.
-constexpr Duration kIdleCursorTimeout = 2s;
-constexpr Duration kCatchUpTimeout = 20s;
-constexpr Duration kPollInterval = 100ms;
+// A follower reports the archive's last update well within this time.
+constexpr Duration kFollowerReportDelay = 1500ms;
+constexpr Duration kPollInterval = 500ms;
 
-// Returns the position once the cursor is idle, or has passed the time of the call.
-Result<StandbyPosition> wait_for_follower(const client::RawClient& client, const TransferOptions& options) {
-  const std::uint64_t start_time_ms = get_unix_time_ms();
-  const Instant start_time = std::chrono::steady_clock::now();
-  Instant progress_time = start_time;
-  for (Version version = 0;; std::this_thread::sleep_for(kPollInterval)) {
-    Result<StandbyPosition> position = read_standby_position(client);
-    if (!position || !position->state.is_standby || position->cursor.time_ms() >= start_time_ms) return position;
-    const Instant now = std::chrono::steady_clock::now();
-    if (std::exchange(version, position->cursor.version()) != position->cursor.version()) progress_time = now;
-    if (now - progress_time >= kIdleCursorTimeout) return position;
-    if (now - start_time >= kCatchUpTimeout) {
-      options.report_progress("the follower is still replaying; the archive's later commits are not promoted");
-      return position;
+// Waits until the cursor reaches the end that the archive had at about the time of the call.
+Result<void> wait_for_follower(const client::RawClient& client, const TransferOptions& options) {
+  std::this_thread::sleep_for(kFollowerReportDelay);
+  const Instant deadline = std::chrono::steady_clock::now() + options.request_timeout;
+  for (std::optional<Version> archived_version;; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<StandbyPosition> position = read_standby_position(client);
+    RETURN_IF_ERROR(position);
+    if (!archived_version) archived_version = position->cursor.archived_version();
+    if (!position->state.is_standby || position->cursor.version() >= *archived_version) return {};
+    const std::string lag = fmt::format("the standby cluster is at version {}, and the archive holds version {}",
+                                        position->cursor.version(), *archived_version);
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::timeout,
+                        "{}. It was not promoted: let `restore --follow` catch up, or add --force to give up the "
+                        "later commits",
+                        lag);
     }
+    options.report_progress("waiting for the follower, which --force skips: " + lag);
   }
 }
 
@@ -63,14 +64,15 @@ Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
   return position;
 }
 
-Result<proto::StandbyCursor> promote_standby(const Database& database, const TransferOptions& options) {
+Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_forced, const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
-  Result<StandbyPosition> position = wait_for_follower(client, options);
+  Result<StandbyPosition> position = read_standby_position(client);
   RETURN_IF_ERROR(position);
   if (!position->state.is_complete) {
     return make_error(ErrorCode::invalid_argument, "the cluster is not a standby cluster{}",
                       position->state.is_in_progress() ? ": " + position->state.make_refusal().message : "");
   }
+  if (position->state.is_standby && !is_forced) RETURN_IF_ERROR(wait_for_follower(client, options));
   proto::CommitRequest request = create_restore_request(Restore::PROMOTE);
   request.mutable_admin()->mutable_restore()->set_session_sequence_floor(
       SessionEndTracker(position->cursor.max_session_end()).draw_sequence_floor());

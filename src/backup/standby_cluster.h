@@ -17,8 +17,8 @@ std::string get_standby_job_name();
 
 Result<StandbyPosition> read_standby_position(const client::RawClient& client);
 
-// Waits briefly for the follower to catch up, fences it, and lets the cluster serve clients. Returns the final cursor.
-// Repeating it changes nothing.
-Result<proto::StandbyCursor> promote_standby(const Database& database, const TransferOptions& options);
+// Waits for the follower to catch up unless `is_forced`, fences it, and lets the cluster serve clients. Returns the
+// final cursor. Repeating it changes nothing.
+Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_forced, const TransferOptions& options);
 
 }  // namespace tillerkv

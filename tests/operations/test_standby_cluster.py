@@ -10,7 +10,7 @@ from archive_support import start_archiver
 from local_cluster import wait_until
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success
-from test_import import write_file
+from test_import import generate_rows, write_file
 
 marker_numbers = itertools.count()
 
@@ -29,8 +29,8 @@ def wait_until_replayed(source, standby):
 
 
 @contextlib.contextmanager
-def start_follower(source, standby, archive):
-    with BackgroundCommand(standby, "restore", archive, "--follow") as follower:
+def start_follower(source, standby, archive, *arguments):
+    with BackgroundCommand(standby, "restore", archive, "--follow", *arguments) as follower:
         wait_until_replayed(source, standby)
         yield follower
 
@@ -116,3 +116,16 @@ def test_follower_loads_all_rows_again_after_gap_in_archive(start_cluster, tmp_p
             promoted_version = require_success(standby, "promote")["backup_version"]
     assert promoted_version > version
     workload.check_cluster(standby, promoted_version)
+
+
+def test_promotion_behind_archive_needs_force_and_frees_range_of_import(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
+    # The follower would need a minute for the import.
+    with start_archiver(source, archive), start_follower(source, standby, archive, "--max-mib-per-second", 1):
+        version = require_success(source, "import", "--prefix", "p/", path)["version"]
+        wait_until(lambda: standby.get_status()["imports"], "the follower's import", timeout=300)
+    assert "add --force" in require_failure(standby, "promote", "--timeout", 10)
+    assert require_success(standby, "promote", "--force")["backup_version"] == version - 1
+    require_success(standby, "set", "p/later", "")
+    assert read_rows(standby, b"p/") == [(b"p/later", b"")]

@@ -6,10 +6,10 @@
 namespace tillerkv::cli {
 namespace {
 
-Result<ExitCode> run_promote(const TransferArguments& arguments, bool is_json) {
+Result<ExitCode> run_promote(const TransferArguments& arguments, bool is_forced, bool is_json) {
   Result<Database> database = connect_client(arguments.client);
   RETURN_IF_ERROR(database);
-  const Result<proto::StandbyCursor> cursor = promote_standby(*database, get_transfer_options(arguments));
+  const Result<proto::StandbyCursor> cursor = promote_standby(*database, is_forced, get_transfer_options(arguments));
   RETURN_IF_ERROR(cursor);
   const bool has_time = cursor->time_ms() != 0;
   print_result(is_json,
@@ -27,7 +27,9 @@ void add_promote_command(CLI::App& app) {
       *app.add_subcommand("promote", "Let a standby cluster accept commits; stop the original cluster first");
   const auto arguments = std::make_shared<TransferArguments>();
   add_client_options(command, arguments->client);
-  set_action(command, [arguments](bool is_json) { return run_promote(*arguments, is_json); });
+  const CLI::Option* force =
+      command.add_flag("--force", "Do not wait for the archived commits that are not yet replayed");
+  set_action(command, [arguments, force](bool is_json) { return run_promote(*arguments, force->as<bool>(), is_json); });
 }
 
 }  // namespace tillerkv::cli
