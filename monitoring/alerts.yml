@@ -275,6 +275,16 @@ groups:
           summary: "The {{ $labels.loop }} loop of {{ $labels.instance }} does not run"
           runbook: docs/operations.md#tillerkvloopstalled
 
+      - alert: TillerkvStandbyClusterLags
+        expr: |-
+          max by (job) (tillerkv_cluster_standby) == 1
+          unless max by (job) (tillerkv_node_leader_standby_lag_seconds) < 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A standby cluster is more than 30 s behind, or has no follower"
+          runbook: docs/operations.md#tillerkvstandbyclusterlags
+
       - alert: TillerkvRestoreIncomplete
         expr: |-
           max by (job) (tillerkv_cluster_restore_incomplete) == 1

@@ -346,6 +346,23 @@ tests:
 
   - interval: 10s
     input_series:
+      - series: 'tillerkv_cluster_standby{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_cluster_standby{job="tillerkv",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_node_leader_standby_lag_seconds{job="tillerkv-healthy",instance="a"}'
+        values: 0.7x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvStandbyClusterLags
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: A standby cluster is more than 30 s behind, or has no follower
+              runbook: docs/operations.md#tillerkvstandbyclusterlags
+
+  - interval: 10s
+    input_series:
       - series: 'tillerkv_cluster_restore_incomplete{job="tillerkv-healthy",instance="a"}'
         values: 1x120
       - series: 'tillerkv_cluster_restore_incomplete{job="tillerkv",instance="a"}'

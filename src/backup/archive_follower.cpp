@@ -66,7 +66,11 @@ class Follower {
       const Result<void> result =
           archive_.read_commits(get_whole_key_space(), cursor_.version(), interval->max_version, OutsideMutations::none,
                                 std::bind_front(&Follower::add_commit, this));
-      if (imported_range_) return import_range(*imported_range_, cursor_.version() + 1);
+      if (imported_range_) {
+        const Version version = cursor_.version() + 1;
+        return list_intact_partitions(*imported_range_, version) ? import_range(*imported_range_, version)
+                                                                 : reload_all_rows(intervals.back());
+      }
       RETURN_IF_ERROR(result);
       cursor_.set_version(interval->max_version);
       cursor_.set_time_ms(interval->max_time_ms);
@@ -150,16 +154,23 @@ class Follower {
     return import_range(get_whole_key_space(), is_resumed ? begun_version : interval.max_version);
   }
 
+  // The standby cluster may hold the only copy of a range that the archive's cluster has lost, so it waits for the
+  // refill.
+  Result<std::vector<ArchivePartition>> list_intact_partitions(const KeyRange& range, Version version) const {
+    Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(range, version);
+    RETURN_IF_ERROR(partitions);
+    const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions);
+    if (lost_ranges.empty()) return partitions;
+    return make_error(ErrorCode::range_lost,
+                      "version {} of the archive lacks the lost range {}, so the standby cluster waits at version {}",
+                      version, quote_range(lost_ranges.front()), cursor_.version());
+  }
+
   Result<void> import_range(const KeyRange& range, Version version) {
     // The new job hides the previous one, whose publication may be the only record of the cursor.
     RETURN_IF_ERROR(send_mutations(0));
-    Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(range, version);
+    const Result<std::vector<ArchivePartition>> partitions = list_intact_partitions(range, version);
     RETURN_IF_ERROR(partitions);
-    if (const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions); !lost_ranges.empty()) {
-      return make_error(ErrorCode::invalid_argument,
-                        "version {} of the archive lacks the lost range {}, so the standby cluster stays at version {}",
-                        version, quote_range(lost_ranges.front()), cursor_.version());
-    }
     const RangeReader read_range = create_range_reader(archive_, version);
     const Result<RowLayout> layout = scan_partitions(sessions_.observe_rows(read_range), *partitions, options_);
     RETURN_IF_ERROR(layout);

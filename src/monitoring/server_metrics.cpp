@@ -23,6 +23,9 @@ void add_node_counters(const proto::NodeStatus& status, MetricWriter& writer) {
     if (name.starts_with(kRejectionPrefix)) {
       abort_counts[name.substr(kRejectionPrefix.size(),
                                name.size() - kRejectionPrefix.size() - kCounterSuffix.size())] = value;
+    } else if (name == "leader_standby_lag_ms") {
+      writer.add_value("node_leader_standby_lag_seconds", "The age of a standby cluster's rows; 0 in other clusters.",
+                       static_cast<double>(value) / 1000);
     } else {
       writer.add_value("node_" + name, fmt::format("The node's {}; see docs/monitoring.md.", name), value);
     }

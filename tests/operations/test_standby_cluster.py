@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import signal
 
-import pytest
 import tillerkv
 from archive_support import start_archiver
 from local_cluster import wait_until

@@ -27,9 +27,9 @@ void add_promote_command(CLI::App& app) {
       *app.add_subcommand("promote", "Let a standby cluster accept commits; stop the original cluster first");
   const auto arguments = std::make_shared<TransferArguments>();
   add_client_options(command, arguments->client);
-  const CLI::Option* force =
-      command.add_flag("--force", "Do not wait for the archived commits that are not yet replayed");
-  set_action(command, [arguments, force](bool is_json) { return run_promote(*arguments, force->as<bool>(), is_json); });
+  const auto is_forced = std::make_shared<bool>(false);
+  command.add_flag("--force", *is_forced, "Do not wait for the archived commits that are not yet replayed");
+  set_action(command, [arguments, is_forced](bool is_json) { return run_promote(*arguments, *is_forced, is_json); });
 }
 
 }  // namespace tillerkv::cli

@@ -189,7 +189,8 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
     const proto::NodeStatus& leader = *state.nodes.at(*address);
     json["leader"] = {{"address", *address}, {"epoch", leader.epoch()}};
     for (const std::string& standby : leader.standbys()) json["standbys"].push_back(standby);
-    if (const auto lag = leader.counters().find("leader_standby_lag_ms"); lag != leader.counters().end()) {
+    if (const auto lag = leader.counters().find("leader_standby_lag_ms");
+        lag != leader.counters().end() && state.topology.restore().is_standby()) {
       json["standby_lag_seconds"] = static_cast<double>(lag->second) / 1000;
     }
     if (!shows_hot_keys) return json;

@@ -400,7 +400,9 @@ void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
   counters["leader_expired_owner_leases_total"] = expired_lease_count_;
   counters["leader_waiting_requests"] = waiting_count_;
   counters["leader_batches_in_flight"] = batches_.size();
-  if (const auto& cursor = archive_replay_.get_cursor(); cursor && administration_.get_restore_state().is_standby) {
+  if (!administration_.get_restore_state().is_standby) {
+    counters["leader_standby_lag_ms"] = 0;
+  } else if (const auto& cursor = archive_replay_.get_cursor()) {
     counters["leader_standby_cursor_version"] = cursor->version();
     counters["leader_standby_lag_ms"] = std::max(loop_.get_unix_time_ms(), cursor->time_ms()) - cursor->time_ms();
   }
