@@ -72,6 +72,8 @@ def measure_standby(create_cluster: ClusterFactory, archive: Path, options: argp
             resume_time = time.monotonic()
             wait_until(lambda: get_lag_seconds(standby) < time.monotonic() - end_time, "the catch-up", timeout=600)
             catch_up_seconds = time.monotonic() - resume_time
+        player = ("--prefix", f"actor/{options.actors // 2:08x}/", "--version", paused_version, "--yes", "--force")
+        rollback = run_command(source, "restore", archive, *player)
         promotion_seconds = run_command(standby, "promote")["seconds"] + run_command(standby, "set", "k", "")["seconds"]
         standby.run_bench("--actors", options.actors, "--verify-only")
     return {
@@ -80,6 +82,9 @@ def measure_standby(create_cluster: ClusterFactory, archive: Path, options: argp
         "max_lag_seconds": max(lags),
         "catch_up_versions_per_second": backlog / catch_up_seconds,
         "promotion_to_commit_seconds": promotion_seconds,
+        "rollback_seconds": rollback["seconds"],
+        "rollback_rows": rollback["rows"],
+        "rollback_fetched_share": rollback["fetched_bytes"] / rollback["stored_bytes"],
     }
 
 

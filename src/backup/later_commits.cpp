@@ -1,5 +1,7 @@
 #include "backup/later_commits.h"
 
+#include <numeric>
+
 #include "client/client_core.h"
 #include "client/feed/log_page.h"
 #include "protocol/instance_id.h"

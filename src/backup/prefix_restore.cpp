@@ -15,13 +15,13 @@ constexpr std::size_t kSummaryKeyCount = 10;
 // Merges the cluster's rows with those of the backup, which it receives in key order.
 class Planner {
  public:
-  Planner(const Database& database, const std::string& prefix, const std::vector<KeyRange>& readable_ranges,
+  Planner(const Database& database, const KeyRange& range, const std::vector<KeyRange>& readable_ranges,
           const TransferOptions& options)
       : client_(database, options.request_timeout),
         transfer_(options, "compared", /*expected_bytes=*/0),
         unread_ranges_(readable_ranges.rbegin(), readable_ranges.rend()) {
-    plan_.prefix = prefix;
-    plan_.has_lost_range = readable_ranges != std::vector{get_prefix_range(prefix)};
+    plan_.range = range;
+    plan_.has_lost_range = readable_ranges != std::vector{range};
   }
 
   Result<void> add_backup_row(std::string_view key, std::string_view value) {
@@ -95,14 +95,15 @@ Result<void> advance_version(const client::RawClient& client, std::uint64_t back
 
 }  // namespace
 
-Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const std::string& prefix,
+Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const KeyRange& range,
                                               const ArchiveReader& archive, Version backup_version,
                                               const TransferOptions& options) {
+  const std::string& prefix = range.begin;
   if (prefix.empty() || prefix >= kSystemKeyBegin || prefix.size() > kMaxKeyBytes) {
     return make_error(ErrorCode::invalid_argument, "prefix {} must have 1 to {} bytes and not start with byte 0xff",
                       quote_key(prefix), kMaxKeyBytes);
   }
-  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(get_prefix_range(prefix), backup_version);
+  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, backup_version);
   RETURN_IF_ERROR(partitions);
   if (const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions); !lost_ranges.empty()) {
     return make_error(ErrorCode::invalid_argument,
@@ -110,14 +111,15 @@ Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const st
                       quote_key(prefix), quote_range(lost_ranges.front()));
   }
   Result<std::vector<KeyRange>> readable_ranges =
-      list_readable_ranges(client::RawClient(database, options.request_timeout), get_prefix_range(prefix)).wait();
+      list_readable_ranges(client::RawClient(database, options.request_timeout), range).wait();
   RETURN_IF_ERROR(readable_ranges);
-  Planner planner(database, prefix, *readable_ranges, options);
-  const RangeReader compare_range = [&](const KeyRange& range, const ArchiveReader::RowVisitor& visit_row) {
-    return archive.read_rows(range, backup_version, [&](std::string_view key, std::string_view value) -> Result<void> {
-      RETURN_IF_ERROR(planner.add_backup_row(key, value));
-      return visit_row(key, value);
-    });
+  Planner planner(database, range, *readable_ranges, options);
+  const RangeReader compare_range = [&](const KeyRange& partition, const ArchiveReader::RowVisitor& visit_row) {
+    return archive.read_rows(partition, backup_version,
+                             [&](std::string_view key, std::string_view value) -> Result<void> {
+                               RETURN_IF_ERROR(planner.add_backup_row(key, value));
+                               return visit_row(key, value);
+                             });
   };
   Result<RowLayout> layout = scan_partitions(compare_range, *partitions, {.thread_count = 1});
   RETURN_IF_ERROR(layout);
@@ -125,8 +127,7 @@ Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const st
   RETURN_IF_ERROR(plan);
   plan->backup_version = plan->crossing_commits.last_version = backup_version;
   plan->layout = std::move(*layout);
-  RETURN_IF_ERROR(find_crossing_commits({database, options.request_timeout}, archive, get_prefix_range(prefix),
-                                        plan->crossing_commits));
+  RETURN_IF_ERROR(find_crossing_commits({database, options.request_timeout}, archive, range, plan->crossing_commits));
   return plan;
 }
 
@@ -144,7 +145,7 @@ Result<void> check_crossing_commits(const PrefixRestorePlan& plan) {
   return make_error(ErrorCode::invalid_argument,
                     "restoring prefix {} can duplicate or destroy an item: {} outside the prefix, as a trade does, and "
                     "only the writes inside would be undone. Nothing was changed; to accept that, add --force",
-                    quote_key(plan.prefix), cause);
+                    quote_key(plan.range.begin), cause);
 }
 
 Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan& plan, const ArchiveReader& archive,
@@ -152,7 +153,7 @@ Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan
   const client::RawClient client(database, options.request_timeout);
   const std::uint64_t backup_id = archive.get_summary().backup_id;
   RETURN_IF_ERROR(advance_version(client, backup_id, plan.backup_version));
-  const KeyRange range = get_prefix_range(plan.prefix);
+  const KeyRange& range = plan.range;
   const auto check_reservation = [&] -> Result<void> {
     RETURN_IF_ERROR(find_crossing_commits(client, archive, range, plan.crossing_commits));
     return is_forced ? Result<void>() : check_crossing_commits(plan);

@@ -16,7 +16,7 @@ struct KeySummary {
 
 // The difference between the backup and the cluster. Concurrent commits can outdate it.
 struct PrefixRestorePlan {
-  std::string prefix;
+  KeyRange range;  // Its begin is the prefix.
   Version backup_version = 0;
   KeySummary overwritten;
   KeySummary deleted;
@@ -32,8 +32,8 @@ struct PrefixRestorePlan {
   }
 };
 
-// Checks the backup's rows with `prefix`, and reads the cluster's rows and later commits. Changes nothing.
-Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const std::string& prefix,
+// Checks the backup's rows in `range`, and reads the cluster's rows and later commits. Changes nothing.
+Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const KeyRange& range,
                                               const ArchiveReader& archive, Version backup_version,
                                               const TransferOptions& options);
 

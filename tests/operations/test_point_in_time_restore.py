@@ -154,3 +154,12 @@ def test_prefix_restore_needs_force_once_later_commits_are_unknown(start_cluster
     assert "neither the backup nor the live log holds versions" in require_failure(cluster, *command)
     assert not require_success(cluster, *command, "--force")["are_crossing_commits_known"]
     assert read_rows(cluster) == []
+
+
+def test_tuple_prefix_excludes_longer_last_element(start_cluster, tmp_path):
+    cluster = start_cluster()
+    require_success(cluster, "backup", tmp_path / "backup")
+    for key, value in (('["alice", 1]', "undone"), (r'["alice\u0000x", 1]', "kept")):
+        require_success(cluster, "set", "--tuple", key, value)
+    require_success(cluster, "restore", tmp_path / "backup", "--tuple", "--prefix", '["alice"]', "--yes")
+    assert [value for _, value in read_rows(cluster)] == [b"kept"]

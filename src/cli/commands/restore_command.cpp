@@ -29,6 +29,10 @@ struct RestoreArguments {
   bool is_forced = false;
   bool is_abort = false;
   RestorePart part;
+
+  KeyRange get_range() const {
+    return transfer.client.has_tuple_keys ? KeyRange{prefix, prefix + '\xff'} : get_prefix_range(prefix);
+  }
 };
 
 // Each run_ method is one mode of the command, and prints its result.
@@ -78,7 +82,8 @@ class RestoreCommand {
   Result<void> run_prefix_restore(const Database& database) const {
     const Result<Version> version = select_version();
     RETURN_IF_ERROR(version);
-    Result<PrefixRestorePlan> plan = plan_prefix_restore(database, arguments_.prefix, archive_, *version, options_);
+    Result<PrefixRestorePlan> plan =
+        plan_prefix_restore(database, arguments_.get_range(), archive_, *version, options_);
     RETURN_IF_ERROR(plan);
     print_preview(*plan);
     print_crossing_commits(plan->crossing_commits);
@@ -185,7 +190,7 @@ Result<ExitCode> abort_restore(const RestoreArguments& arguments, bool is_json) 
   if (arguments.restores_lost_shards) {
     return run_abort(arguments.transfer.client, get_lost_shard_job_name(), {}, is_json);
   }
-  const KeyRange range = arguments.prefix.empty() ? get_whole_key_space() : get_prefix_range(arguments.prefix);
+  const KeyRange range = arguments.prefix.empty() ? get_whole_key_space() : arguments.get_range();
   return run_abort(arguments.transfer.client, derive_job_name("restore", range), range, is_json);
 }
 
@@ -237,6 +242,7 @@ void add_restore_command(CLI::App& app) {
   CLI::Option* prefix = add_bytes_option(command, "--prefix", arguments->prefix,
                                          "Replace only the keys that start with this, in one commit");
   arguments->prefix_option = prefix;
+  add_tuple_flag(command, arguments->transfer.client, {prefix});
   CLI::Option* lost_shards =
       command
           .add_flag("--lost-shards", arguments->restores_lost_shards, "Recreate the shards that have no replica left")

@@ -16,7 +16,7 @@ std::string describe_plan(const PrefixRestorePlan& plan) {
   return fmt::format(
       "{}restoring prefix {} overwrites {}, deletes {} and creates {} key(s), and leaves {} unchanged, in {} "
       "transaction(s)",
-      has_backup_rows ? "" : "the backup has no key with this prefix: ", quote_key(plan.prefix),
+      has_backup_rows ? "" : "the backup has no key with this prefix: ", quote_key(plan.range.begin),
       plan.overwritten.key_count, plan.deleted.key_count, plan.created.key_count, plan.unchanged.key_count,
       plan.has_changes() ? 1 : 0);
 }
