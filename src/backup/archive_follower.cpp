@@ -51,6 +51,7 @@ class Follower {
     while (true) {
       const Result<ArchiveSummary> summary = archive_.refresh_summary();
       RETURN_IF_ERROR(summary);
+      has_new_summary_ = true;
       const std::vector<RestorableInterval>& intervals = summary->intervals;
       const auto interval =
           std::ranges::upper_bound(intervals, cursor_.version(), {}, &RestorableInterval::max_version);
@@ -120,6 +121,7 @@ class Follower {
     proto::CommitRequest request = create_restore_request(proto::AdminRequest::Restore::REPLAY);
     request.set_mutations(mutations_);
     mutations_.clear();
+    if (std::exchange(has_new_summary_, false)) cursor_.set_report_number(cursor_.report_number() + 1);
     cursor_.set_max_session_end(sessions_.get_max_session_end());
     *request.mutable_admin()->mutable_restore()->mutable_cursor() = cursor_;
     *request.mutable_admin()->mutable_cursor_condition() =
@@ -199,6 +201,7 @@ class Follower {
   proto::StandbyCursor cursor_;       // After mutations_.
   proto::CursorCondition condition_;  // Names the cursor before mutations_.
   std::string mutations_;
+  bool has_new_summary_ = false;
   std::optional<KeyRange> imported_range_;
   SessionEndTracker sessions_;
   std::deque<Future<proto::CommitReply>> replies_;

@@ -10,22 +10,38 @@ namespace {
 
 using Restore = proto::AdminRequest::Restore;
 
-// A follower reports the archive's last update well within this time.
-constexpr Duration kFollowerReportDelay = 1500ms;
+// A follower that had caught up, and has written nothing for this long, is taken to have ended.
+constexpr Duration kFollowerTimeout = 15s;
 constexpr Duration kPollInterval = 500ms;
+// The first new report can describe a manifest that was read before the call.
+constexpr int kRequiredReportCount = 2;
 
-// Waits until the cursor reaches the end that the archive had at about the time of the call.
-Result<void> wait_for_follower(const client::RawClient& client, const TransferOptions& options) {
-  std::this_thread::sleep_for(kFollowerReportDelay);
-  const Instant deadline = std::chrono::steady_clock::now() + options.request_timeout;
-  for (std::optional<Version> archived_version;; std::this_thread::sleep_for(kPollInterval)) {
+// Waits until the cursor reaches an end of the archive that a follower has read after the call.
+Result<void> wait_for_follower(const client::RawClient& client, proto::StandbyCursor cursor,
+                               const TransferOptions& options) {
+  const Instant start_time = std::chrono::steady_clock::now();
+  Instant progress_time = start_time;
+  Version archived_version = 0;
+  for (int report_count = 0;;) {
+    std::this_thread::sleep_for(kPollInterval);
     const Result<StandbyPosition> position = read_standby_position(client);
     RETURN_IF_ERROR(position);
-    if (!archived_version) archived_version = position->cursor.archived_version();
-    if (!position->state.is_standby || position->cursor.version() >= *archived_version) return {};
-    const std::string lag = fmt::format("the standby cluster is at version {}, and the archive holds version {}",
-                                        position->cursor.version(), *archived_version);
-    if (std::chrono::steady_clock::now() >= deadline) {
+    const Instant now = std::chrono::steady_clock::now();
+    const proto::StandbyCursor previous = std::exchange(cursor, position->cursor);
+    const bool has_report = cursor.report_number() != previous.report_number();
+    if (has_report || cursor.version() != previous.version()) progress_time = now;
+    if (report_count < kRequiredReportCount) archived_version = cursor.archived_version();
+    if (has_report) ++report_count;
+
+    const bool is_current = cursor.version() >= archived_version;
+    if (!position->state.is_standby || (is_current && report_count >= kRequiredReportCount)) return {};
+    if (is_current && now - progress_time >= kFollowerTimeout) {
+      options.report_progress("no follower responds, so the archive may hold later commits than the promoted cluster");
+      return {};
+    }
+    const std::string lag = fmt::format("the standby cluster is at version {}, and the archive at {} or later",
+                                        cursor.version(), std::max(archived_version, cursor.version()));
+    if (now - start_time >= options.request_timeout) {
       return make_error(ErrorCode::timeout,
                         "{}. It was not promoted: let `restore --follow` catch up, or add --force to give up the "
                         "later commits",
@@ -72,7 +88,7 @@ Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_f
     return make_error(ErrorCode::invalid_argument, "the cluster is not a standby cluster{}",
                       position->state.is_in_progress() ? ": " + position->state.make_refusal().message : "");
   }
-  if (position->state.is_standby && !is_forced) RETURN_IF_ERROR(wait_for_follower(client, options));
+  if (position->state.is_standby && !is_forced) RETURN_IF_ERROR(wait_for_follower(client, position->cursor, options));
   proto::CommitRequest request = create_restore_request(Restore::PROMOTE);
   request.mutable_admin()->mutable_restore()->set_session_sequence_floor(
       SessionEndTracker(position->cursor.max_session_end()).draw_sequence_floor());

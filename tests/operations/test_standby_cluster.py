@@ -5,7 +5,7 @@ import itertools
 import signal
 
 import tillerkv
-from archive_support import start_archiver
+from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success
@@ -128,3 +128,17 @@ def test_promotion_behind_archive_needs_force_and_frees_range_of_import(start_cl
     assert require_success(standby, "promote", "--force")["backup_version"] == version - 1
     require_success(standby, "set", "p/later", "")
     assert read_rows(standby, b"p/") == [(b"p/later", b"")]
+
+
+def test_promotion_waits_for_commits_that_were_archived_during_import(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 6, 1_000_000))
+    with start_archiver(source, archive), start_follower(source, standby, archive, "--max-mib-per-second", 1):
+        for prefix_path in (
+            ("p/", path),
+            ("q/", write_file(tmp_path / "more.jsonl", generate_rows(b"q/", 3, 1_000_000))),
+        ):
+            version = require_success(source, "import", "--prefix", *prefix_path)["version"]
+            wait_for_version(archive, version)
+        assert require_success(standby, "promote")["backup_version"] >= version
+    assert read_rows(standby) == read_rows(source)
