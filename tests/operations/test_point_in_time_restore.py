@@ -42,7 +42,9 @@ def test_full_restore_equals_model_at_end_of_batch(history, start_cluster, seed)
     version = random.Random(seed).choice(history.versions)
     target = start_cluster()
     result = require_success(target, "restore", history.archive, "--version", version)
-    assert version - 4 < result["backup_version"] <= version  # A batch has at most one commit of each writer.
+    assert result["backup_version"] <= version
+    # A batch has at most one commit of each of the four writers.
+    assert sum(result["backup_version"] < committed <= version for committed in history.workload.commits) <= 4
     history.workload.check_cluster(target, result["backup_version"])
 
 
