@@ -1,6 +1,7 @@
 """`tillerkv init` on separate table servers."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import time
@@ -35,3 +36,28 @@ def test_concurrent_commands_create_one_cluster(tmp_path, attempt):
 
         start_process("node", "--listen", node_address)
         subprocess.run([BINARY, "wait", "--addresses", node_address, "--timeout", str(TIMEOUT)], check=True)
+
+
+def test_servers_that_await_init_do_not_connect_to_each_other(tmp_path):
+    with reserve_ports() as base_port, contextlib.ExitStack() as processes:
+
+        def start_table(index):
+            command = [BINARY, "table", "--json", "--name", f"t{index}", "--cluster-id", CLUSTER_ID]
+            command += ["--listen", f"127.0.0.1:{base_port + index}", "--tables", f"127.0.0.1:{base_port}"]
+            command += ["--data-dir", tmp_path / str(index), "--marker-dir", tmp_path]
+            process = processes.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+            processes.callback(process.kill)
+            assert process.stdout.readline()
+            return process
+
+        tables = [start_table(index) for index in range(4)]
+        # Each server looks for further ones once in a second.
+        time.sleep(4)
+        sockets = set()
+        for entry in os.scandir(f"/proc/{tables[3].pid}/fd"):
+            with contextlib.suppress(FileNotFoundError):
+                sockets.add(os.readlink(entry))
+        with open("/proc/net/tcp") as connections:
+            rows = [fields for fields in map(str.split, connections) if f"socket:[{fields[9]}]" in sockets]
+        remote_ports = {int(fields[2].partition(":")[2], 16) for fields in rows}
+        assert rows and not remote_ports & {base_port + 1, base_port + 2}

@@ -43,7 +43,7 @@ void ReplicaDiscovery::handle_tick() {
                           });
   if (!has_source && is_safeguard_enabled("received_log_addresses")) {
     for (const std::string& address : identity_.context->get_received_log_addresses()) add_replica(address);
-    if (!topology_) connect_all_servers(proto::Topology::default_instance());
+    if (!topology_) connect_own_subscribers();
   }
   if (!topology_) return;
   std::erase_if(reported_seed_addresses_,
@@ -253,6 +253,15 @@ void ReplicaDiscovery::connect_members(const proto::Topology& topology) {
   for (const proto::Server& server : topology.servers()) {
     if (is_log_assigned(topology, server.name())) add_replica(resolve_address(server));
   }
+}
+
+// A server that is its own seed learns from itself who has connected to it. Using the lists of other seeds too would
+// connect every pair of servers before `init`.
+void ReplicaDiscovery::connect_own_subscribers() {
+  const Replica* own_replica = find_replica(identity_.name);
+  if (!own_replica) return;
+  for (const proto::Server& server : get_presence(*own_replica).servers())
+    add_replica(server.address(), /*is_only_seed=*/true);
 }
 
 void ReplicaDiscovery::connect_all_servers(const proto::Topology& topology) {

@@ -88,6 +88,7 @@ class ReplicaDiscovery {
  private:
   void add_replica(const std::string& address, bool is_only_seed = false);
   void handle_tick();
+  void connect_own_subscribers();
   bool is_refused_by_log_quorum() const;
   void update_seed_links();
   Result<void> handle_notice(Replica& replica, proto::LogNotice& notice);
