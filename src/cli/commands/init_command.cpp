@@ -27,7 +27,9 @@ Result<ExitCode> run_init(const InitArguments& arguments, bool is_json) {
                                fmt::join(topology->log_members(), ", ")));
       return ExitCode::success;
     }
-    if (topology.error().code != ErrorCode::unavailable || std::chrono::steady_clock::now() >= deadline) {
+    const ErrorCode code = topology.error().code;
+    if ((code != ErrorCode::unavailable && code != ErrorCode::timeout) ||
+        std::chrono::steady_clock::now() >= deadline) {
       return std::unexpected(topology.error());
     }
     std::this_thread::sleep_for(100ms);
