@@ -12,6 +12,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/detached_thread.h"
 #include "common/keys.h"
 #include "common/time.h"
 
@@ -91,7 +92,7 @@ class LogWriter {
     sigfillset(&all_signals);
     ::pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
     try {
-      std::thread(&LogWriter::write_queued_lines, this).detach();
+      start_detached_thread([this] { write_queued_lines(); });
       has_thread_ = true;
       std::atexit(flush_log);
     } catch (const std::system_error&) {

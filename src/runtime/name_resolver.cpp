@@ -6,8 +6,8 @@
 #include <asio/post.hpp>
 #include <cstring>
 #include <mutex>
-#include <thread>
 
+#include "common/detached_thread.h"
 #include "runtime/fork_guard.h"
 
 namespace tillerkv {
@@ -70,14 +70,14 @@ void NameResolver::resolve_name(const std::string& host, std::weak_ptr<void> own
 void NameResolver::start_lookup(const std::string& host) {
   entries_[host].refresh_time = Instant::max();
   try {
-    std::thread([receiver = receiver_, host] {
+    start_detached_thread([receiver = receiver_, host] {
       Result<Addresses> result = look_up_name(host);
       const std::lock_guard lock(receiver->mutex);
       if (NameResolver* resolver = receiver->resolver) {
         asio::post(resolver->context_,
                    [resolver, host, result = std::move(result)] { resolver->finish_lookup(host, result); });
       }
-    }).detach();
+    });
   } catch (const std::system_error& error) {
     finish_lookup(host, make_error(ErrorCode::unavailable, "cannot start a lookup thread: {}", error.what()));
   }

@@ -6,6 +6,7 @@
 #include "cli/support/config_file.h"
 #include "cli/support/memory_holder.h"
 #include "cli/support/process.h"
+#include "common/detached_thread.h"
 #include "common/logging.h"
 #include "runtime/address.h"
 #include "runtime/connector.h"
@@ -103,15 +104,15 @@ void serve_until_signal(PosixHost& host, std::string_view role, const std::strin
   // which `exit` would flush.
   const std::string line = is_json ? format_json({{"role", role}, {"address", address}, {"pid", ::getpid()}})
                                    : fmt::format("{} is listening at {} with pid {}", role, address, ::getpid());
-  std::thread([text = line + "\n"] { std::ignore = ::write(STDOUT_FILENO, text.data(), text.size()); }).detach();
+  start_detached_thread([text = line + "\n"] { std::ignore = ::write(STDOUT_FILENO, text.data(), text.size()); });
   wait_for_termination_signal();
   LOG_INFO("shutting down");
-  std::thread([] {
+  start_detached_thread([] {
     std::this_thread::sleep_for(kShutdownTimeout);
     write_fatal_log(
         fmt::format("exiting because the shutdown took more than {} ms", to_milliseconds(kShutdownTimeout)));
     std::_Exit(static_cast<int>(ExitCode::failure));
-  }).detach();
+  });
 }
 
 }  // namespace tillerkv::cli

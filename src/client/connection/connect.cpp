@@ -7,6 +7,7 @@
 
 #include "client/client_core.h"
 #include "client/session/session_services.h"
+#include "common/detached_thread.h"
 #include "common/logging.h"
 #include "runtime/memory_limit.h"
 #include "runtime/posix_host.h"
@@ -124,7 +125,8 @@ class HostedCore {
     if (is_immediate) core_->refuse_operations();
     // A thread cannot join itself.
     try {
-      if (!std::exchange(has_shutdown_thread_, true)) std::thread(&Shutdown::destroy_host, shutdown_).detach();
+      if (!std::exchange(has_shutdown_thread_, true))
+        start_detached_thread([shutdown = shutdown_] { shutdown->destroy_host(); });
     } catch (const std::system_error&) {
       has_shutdown_thread_ = false;  // The destructor tries again.
     }
