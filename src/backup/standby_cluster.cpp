@@ -10,8 +10,6 @@ namespace {
 
 using Restore = proto::AdminRequest::Restore;
 
-// A follower that had caught up, and has written nothing for this long, is taken to have ended.
-constexpr Duration kFollowerTimeout = 15s;
 constexpr Duration kPollInterval = 500ms;
 // The first new report can describe a manifest that was read before the call.
 constexpr int kRequiredReportCount = 2;
@@ -20,7 +18,6 @@ constexpr int kRequiredReportCount = 2;
 Result<void> wait_for_follower(const client::RawClient& client, proto::StandbyCursor cursor,
                                const TransferOptions& options) {
   const Instant start_time = std::chrono::steady_clock::now();
-  Instant progress_time = start_time;
   Version archived_version = 0;
   for (int report_count = 0;;) {
     std::this_thread::sleep_for(kPollInterval);
@@ -29,16 +26,11 @@ Result<void> wait_for_follower(const client::RawClient& client, proto::StandbyCu
     const Instant now = std::chrono::steady_clock::now();
     const proto::StandbyCursor previous = std::exchange(cursor, position->cursor);
     const bool has_report = cursor.report_number() != previous.report_number();
-    if (has_report || cursor.version() != previous.version()) progress_time = now;
     if (report_count < kRequiredReportCount) archived_version = cursor.archived_version();
     if (has_report) ++report_count;
 
     const bool is_current = cursor.version() >= archived_version;
     if (!position->state.is_standby || (is_current && report_count >= kRequiredReportCount)) return {};
-    if (is_current && now - progress_time >= kFollowerTimeout) {
-      options.report_progress("no follower responds, so the archive may hold later commits than the promoted cluster");
-      return {};
-    }
     const std::string lag = fmt::format("the standby cluster is at version {}, and the archive at {} or later",
                                         cursor.version(), std::max(archived_version, cursor.version()));
     if (now - start_time >= options.request_timeout) {

@@ -86,7 +86,10 @@ def test_standby_refuses_clients_until_promotion_ends_leases_and_skips_ahead(sta
     ):
         assert "standby cluster" in require_failure(standby, *arguments, "--timeout", 1)
 
-    require_success(standby, "promote")
+    # Only a follower can show that the archive has no later commit.
+    assert "add --force" in require_failure(standby, "promote", "--timeout", 20)
+    with BackgroundCommand(standby, "restore", archive, "--follow"):
+        require_success(standby, "promote")
     assert read_rows(standby) == expected_rows
     with tillerkv.connect(standby.addresses) as db:
         assert db.snapshot().version > 2**40
