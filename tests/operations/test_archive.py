@@ -1,6 +1,7 @@
 """`backup --continuous`, `history` and `scan --backup` against real clusters."""
 
 import json
+import math
 import os
 import pathlib
 import random
@@ -159,6 +160,8 @@ def test_gaps_start_new_intervals(start_cluster, tmp_path):
     port = find_base_port()
     with start_archiver(cluster, target, "--metrics-listen", port):
         assert get_metric(port, "tillerkv_archive_gap_age_seconds") < 3600
+        for name in re.findall(r"tillerkv_archive_\w+", (ROOT / "monitoring/alerts.yml").read_text()):
+            assert math.isfinite(get_metric(port, name))
     for version in archived_versions:
         assert scan_backup(target, "--version", version) == model.rows_by_version[version]
     for version in (import_version, trimmed_version):
