@@ -15,23 +15,28 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Opening sessions without delaying commits](activation.md)
 - [Row store costs that grew with size or age](aging.md)
 - [The cost of applying a commit](apply-cost.md)
+- [The continuous archive](archive.md)
 - [Backup, restore and metrics](backup.md)
 - [Baseline](baseline.md)
 - [Name lookups and standard error](blocking-calls.md)
 - [Broadcast lag](broadcast-lag.md)
 - [Compile time](build-time.md)
+- [A C API under the Go and C# clients](c-api.md)
 - [Cached sessions in Python and Node.js](cached-bindings.md)
 - [Cached sessions: the client's pipeline and the leader's checks](cached-sessions.md)
 - [Cached snapshots](cached-snapshots.md)
 - [A caller's mistakes](caller-mistakes.md)
+- [The change feed reads pages of the log](change-feed.md)
 - [Copying a range to a shard replica](checkpoints.md)
 - [Failover with one client ID for each actor](client-cache.md)
 - [How a client call ends](client-call-ends.md)
 - [Client CPU time of a cached commit](client-cpu.md)
+- [A deleted client is a client row under a hashed ID](client-deletion.md)
 - [Client IDs and retries in the client library](client-ids.md)
 - [Tuples, range iterators, queues and packages](client-layers.md)
 - [A configured cluster ID](cluster-id.md)
 - [The cluster version](cluster-version.md)
+- [A leader without cached client rows](cold-leader.md)
 - [Reads after a restart with cold caches](cold-start.md)
 - [The encoding of a commit request](commit-request-format.md)
 - [Compaction](compaction.md)
@@ -60,6 +65,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Joint consensus for the log members](joint-consensus.md)
 - [Large requests](large-requests.md)
 - [The leader's link](leader-link.md)
+- [What limits a leader with four cores](leader-machine.md)
 - [The thread that decides commits](leader-thread.md)
 - [Lease fencing](lease-fencing.md)
 - [Assumptions about libraries and the kernel](library-assumptions.md)
@@ -83,6 +89,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [The read path](read-path.md)
 - [Bugs known from the refused changes](refused-changes.md)
 - [Stalls that were reported under full load](reported-stalls.md)
+- [Restores from an archive, and the standby cluster](restore.md)
 - [Retry storm and overload](retry-storm.md)
 - [Row storage](row-storage.md)
 - [Scale-out](scale-out.md)
@@ -103,4 +110,5 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [The leader's threads and the cost of wake-ups](wake-ups.md)
 - [Watches](watches.md)
 - [Contended runs are ordered by age](wound-wait.md)
+- [A filter for the checks of old snapshots](write-filter.md)
 - [Placement in zones](zones.md)

@@ -37,7 +37,8 @@ The follower ends owner leases and shifts their IDs as it replays, so a promotio
 | The cursor has reached the archive's end that it stores | Wrong: that end is stale during an import or a pause. Promotion came at version 286 of 611. |
 | The same, with an end that the follower read after the call | Chosen. |
 
-A follower that had caught up and is silent for 15 s counts as ended, because a standby must serve within 30 s even if its follower died with the original region.
+A third rule counted a follower as ended once it had caught up and was silent for 15 s, so that a standby would serve within 30 s without one. A follower that was only paused
+then cost 20 of 21 archived commits, with exit status 0. That rule is gone: without a report, `promote` needs `--force`.
 
 ## Imports with a replica down
 

@@ -58,3 +58,31 @@ The question was what the adaptive opening window and the relay of the log gain 
 - Opening 2,000,000 sessions with leases took 6.5 to 9.4 s.
 - With 230,000 actions/s offered, the cluster committed 134,000/s, against 155,000/s at f87658e on other machines. The leader sent 52 MB/s instead of 130, so the relay works, but the leader's link was not the limit that we had assumed.
   The mean commit took 150 ms, of which 65 in its node's queue, 19 in the leader's and 5 in the log. The leader's thread averaged 0.55 cores, with the idle end of the run included. Profile the leader there next.
+
+## 46 machines at f30419a
+
+The cluster committed 130,000/s of 140,000 offered, and 115,000/s of 230,000. [leader-machine.md](leader-machine.md) has the profile, which answers question 4.
+
+## 3 TB on 459 table servers at 98b7f8d
+
+**This run has no verdict.** Nothing was published, loaded with traffic or verified. Its logs were lost with the machines, so the figures below are from samples during the run.
+
+Three changes preceded it, from computed packet rates and a count of TCP segments with 300 servers on one machine. None has a measured gain of its own.
+
+- 600 servers would have sent the leader 30,000 statuses a second. The interval now grows with the server count, for at most 4,000.
+- A log member could send its followers 100,000 messages a second. The limit is now 25,000, which delays each of 200 followers by up to 8 ms.
+- A shard moves for load only if 15 minutes of that load cost as much as the copy.
+
+No more than 500 machines were available, so 459 servers took the place of 600. Their rows need 77% of each disk, where the manual allows 60%.
+
+| Event | Cause | Change |
+| --- | --- | --- |
+| `init` failed after 5 s, despite `--timeout 120`. | It did not retry a handshake timeout. | It does now. |
+| Before `init`, a sampled server had 687 open and 285 opening connections, and a load average of 36 on one core. | Each server connected to every server that its seeds listed. An earlier fix closed those connections only after `init`. On loopback, 300 servers had merely started slowly, which we blamed on the busy machine. | A server connects only to those that have connected to it. |
+| Two servers refused connections. The one that we examined had crashed in libc. | The faulting instructions match `pthread_detach`, which reads the descriptor of a thread that has already ended. Each reconnection started a thread for a name lookup. | A thread waits until it is detached. No test forces this race. |
+| After `init` with three servers, the other 456 joined within a minute. | | |
+| The 40 loaders staged 91 to 149 MiB/s each, 5 GB/s in all. After 11.5 minutes, 32 were at 99% and the slowest at 78%. | Most of the rest probably waited for one log member, which had under half of its files. Its machine lost 52% of its CPU time to the host, and served 152 followers. | None. An import continues without a dead replica, but waits for a slow one. |
+| The epoch rose from 3 to 34 in 18 minutes without game traffic. | Not traced. The log members' tunnels were about 70% busy. | None. |
+
+The machines stood unused for about 35 minutes around the failed start, and their budget ended before the slow member was drained. The script's only deadline is 30 minutes for a step.
+The next attempt should keep shards off the log members, and needs a driver that reacts to a failed start or a slow replica without an operator.
