@@ -48,6 +48,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Node cache, log relaying and io_uring](design-alternatives.md)
 - [Design review](design-review.md)
 - [One budget for the space of the rows](disk-budget.md)
+- [Sizing figures from before zones and imports](earlier-sizing.md)
 - [The event loop](event-loop.md)
 - [Failure detector](failure-detector.md)
 - [False elections](false-elections.md)
