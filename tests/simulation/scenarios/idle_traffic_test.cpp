@@ -37,7 +37,7 @@ TEST_F(IdleTrafficTest, ServerReportsRarelyUntilNextCommit) {
   EXPECT_GE(count_frames(200ms, is_report), 5);
 }
 
-TEST_F(IdleTrafficTest, ServersThatAwaitedTopologyTogetherDisconnectFromEachOther) {
+TEST_F(IdleTrafficTest, ServersThatAwaitTopologyTogetherJoinWithoutConnectingToEachOther) {
   const auto is_between_spares = [&](const SimulatedFrame& frame) {
     const auto is_spare = [&](const std::string& address) {
       const Machine* machine = get_cluster().find_machine(address);
@@ -54,7 +54,7 @@ TEST_F(IdleTrafficTest, ServersThatAwaitedTopologyTogetherDisconnectFromEachOthe
     get_table(index).table_addresses.push_back(get_table(3).address);
     get_cluster().start_process(get_table(index));
   }
-  ASSERT_GT(count_frames(4s, is_between_spares), 0);
+  EXPECT_EQ(count_frames(4s, is_between_spares), 0);
   get_network().heal_partitions();
   run_for(8s);
   EXPECT_EQ(get_monitor().get_topology().servers_size(), 9);
