@@ -100,6 +100,9 @@ async def serve_request(request):
         }
     except FunctionError:
         reply = {"has_failed": True}
+    except ReferenceError:
+        # A `run` can end, and free its transaction, while the test's function is still running.
+        reply = {"error": encode_error(tillerkv.InvalidArgumentError("the transaction has ended"))}
     except tillerkv.Error as error:
         reply = {"error": encode_error(error)}
     send_reply(reply | {"id": request["id"]})
