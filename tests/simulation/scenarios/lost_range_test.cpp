@@ -1,5 +1,9 @@
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
+#include "import/part_importer.h"
 #include "protocol/lost_ranges.h"
+#include "protocol/rows.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -71,6 +75,19 @@ class LostRangeTest : public Scenario {
     const Transaction transaction = database_->begin(2s);
     require_value(transaction.set(key, value_));
     return wait_for(transaction.commit({"caller", sequence}));
+  }
+
+  // Replaces the first lost range by one row, through `node`.
+  void refill_lost_range(const Machine& node, const std::string& key) {
+    const ImportPlan plan{
+        .job_name = "refill", .range = list_lost_ranges(get_topology()).front(), .replaces_rows = true};
+    PartImporter importer(connect_client(node, /*has_one_address=*/true), plan, 20s);
+    std::string rows;
+    append_row(rows, key, "restored");
+    require_value(wait_for(importer.begin_part()));
+    require_value(wait_for(importer.finish_part(require_value(wait_for(importer.stage_sorted_run(0, rows))))));
+    require_value(wait_for(importer.publish_job([](std::string_view /*reason*/) {})));
+    require_value(wait_for(importer.close_importer()));
   }
 
   void expect_other_rows() {
@@ -145,6 +162,30 @@ TEST_F(LostRangeTest, RunRejectsEveryKindOfWriteWholeAndWithoutRetry) {
   require_value(transaction.clear_range("", range.begin));
   require_value(transaction.set(range.end, value_));
   EXPECT_TRUE(is_success(wait_for(transaction.commit())));
+}
+
+TEST_F(LostRangeTest, ReadAfterRefillWaitsForShardMapOfItsVersion) {
+  kill_replicas(format_key(0));
+  declare_replicas_lost();
+  const Database database = connect_client(get_follower(), /*has_one_address=*/true);
+  intercept_frames(FrameAction::hold, [&, address = get_follower().address](const SimulatedFrame& frame) {
+    return frame.target_address == address && frame.get_type() == proto::Message::kLogNotice;
+  });
+  refill_lost_range(get_leader(), format_key(0));
+  auto value = require_value(wait_for(database.snapshot())).get(format_key(0));
+  run_for(100ms);
+  release_frames();
+  EXPECT_EQ(require_value(wait_for(std::move(value))), "restored");
+}
+
+TEST_F(LostRangeTest, ExpectedFailureSnapshotFromBeforeRefillReportsLostRange) {
+  kill_replicas(format_key(0));
+  declare_replicas_lost();
+  const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+  refill_lost_range(get_leader(), format_key(0));
+  const auto value = wait_for(snapshot.get(format_key(0)));
+  ASSERT_FALSE(value);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result_name(value), "range_lost"), "timeout");
 }
 
 TEST_F(LostRangeTest, ErasedServersRetireAndRestOfClusterDrainsAndTrims) {

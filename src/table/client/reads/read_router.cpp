@@ -230,6 +230,12 @@ class ReadRouter::Implementation {
     return request.version() <= std::max(request.known_point().version(), newest_point_.version);
   }
 
+  // Whether the topology includes every change that the sender of `read` may know of.
+  bool is_topology_current(const Read& read) const {
+    const proto::ReadRequest& request = read.message.read_request();
+    return std::max(request.version(), request.known_point().version()) <= directory_.get_commit_point().version;
+  }
+
   // Obtains a version for the parts of `read` from an empty read.
   void discover_version(std::unique_ptr<Read> read, Instant now) {
     count_probe("read_version_discovered");
@@ -334,6 +340,8 @@ class ReadRouter::Implementation {
     }
     if (!route_read(read, now)) return;
     if (const int index = pool_.refresh_routes()->get_groups()[read.group_index].lost_shard_index; index >= 0) {
+      // A later topology may have refilled the range.
+      if (!is_topology_current(read)) return schedule_retry(read, now);
       return fail_read(read, make_lost_range_error(get_shard_range(*directory_.get_topology(), index)));
     }
     if (!read.awaited.empty()) {

@@ -22,7 +22,7 @@ class ReadRouter {
 
   // Calls `callback` once, within about request.timeout_ms and never from inside this call. `request` is valid, and
   // its id is ignored. All of the reply is read at one version. Its errors are transaction_too_old, future_version,
-  // overloaded and timeout. The parts of a read count against the ConnectionBudget of `connection_id`.
+  // range_lost, overloaded and timeout. The parts of a read count against the ConnectionBudget of `connection_id`.
   void read_rows(proto::ReadRequest request, Callback callback, std::uint64_t connection_id = 0,
                  bool allows_mixed_versions = false);
   // Passes the pin to a few table servers, once one is connected. It reaches the others through the log.
