@@ -14,6 +14,41 @@ std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahen
   return minuend - std::min(minuend, subtrahend);
 }
 
+// scripts/generate_references.py copies these descriptions into docs/metrics.md.
+std::string_view describe_node_counter(std::string_view metric_name) {
+  static const std::map<std::string_view, std::string_view> kDescriptions{
+      {"node_cached_clients", "Client IDs that a leader or standby keeps in memory."},
+      {"node_commit_batches_total", "Batches sent to a leader."},
+      {"node_commit_refusals_total", "Commits and validations refused."},
+      {"node_commit_requests_total", "Commits and validations received."},
+      {"node_commit_sends_total", "Requests sent to a leader, including resends."},
+      {"node_conflict_floor_version", "The oldest snapshot from which a transaction can commit."},
+      {"node_conflict_index_bytes", "Memory of the conflict index."},
+      {"node_delayed_transactions", "Transactions that wait for a snapshot because of overload."},
+      {"node_election_attempts_total", "Elections started."},
+      {"node_elections_won_total", "Elections won."},
+      {"node_held_commit_bytes", "Size of the requests that the leader has not answered."},
+      {"node_held_commits", "Requests that the leader has not answered."},
+      {"node_leader_batches_in_flight", "Batches that are decided and not yet durable."},
+      {"node_leader_batches_total", "Batches decided."},
+      {"node_leader_commits_total", "Commits acknowledged, including resends."},
+      {"node_leader_expired_owner_leases_total", "Owner leases ended for lack of renewals."},
+      {"node_leader_owner_leases", "Live owner leases."},
+      {"node_leader_requests_total", "Requests received."},
+      {"node_leader_reservations_total", "Ranges reserved after repeated conflicts."},
+      {"node_leader_standby_cursor_version", "The last version that a standby cluster has replayed."},
+      {"node_leader_throttle_waits_total", "Waits for lagging replicas."},
+      {"node_leader_waiting_requests", "Requests that are not yet decided."},
+      {"node_read_errors_total", "Read requests that failed."},
+      {"node_reads_total", "Read requests received."},
+      {"node_shard_unreachable_seconds", "For how long the node has reached no replica of some shard."},
+      {"node_watches", "Watches of the node's clients."},
+      {"node_wrong_suspicions_total", "Times that this node was deposed before its lease could have expired."},
+  };
+  const auto entry = kDescriptions.find(metric_name);
+  return entry == kDescriptions.end() ? "A counter of the node's status." : entry->second;
+}
+
 void add_node_counters(const proto::NodeStatus& status, MetricWriter& writer) {
   constexpr std::string_view kRejectionPrefix = "leader_rejections_";
   constexpr std::string_view kCounterSuffix = "_total";
@@ -27,7 +62,8 @@ void add_node_counters(const proto::NodeStatus& status, MetricWriter& writer) {
       writer.add_value("node_leader_standby_lag_seconds", "The age of a standby cluster's rows; 0 in other clusters.",
                        static_cast<double>(value) / 1000);
     } else {
-      writer.add_value("node_" + name, fmt::format("The node's {}; see docs/monitoring.md.", name), value);
+      const std::string metric_name = "node_" + name;
+      writer.add_value(metric_name, describe_node_counter(metric_name), value);
     }
   }
   if (status.role() != "leader") return;
