@@ -26,6 +26,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Cached sessions: the client's pipeline and the leader's checks](cached-sessions.md)
 - [Cached snapshots](cached-snapshots.md)
 - [A caller's mistakes](caller-mistakes.md)
+- [Reloading certificates](certificate-reload.md)
 - [The change feed reads pages of the log](change-feed.md)
 - [Copying a range to a shard replica](checkpoints.md)
 - [Failover with one client ID for each actor](client-cache.md)
@@ -44,6 +45,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [What a read conflicts with](conflict-ranges.md)
 - [One rule for a node's limits](connection-budget.md)
 - [Closing a dead server's sockets first](crash-detection.md)
+- [Default sizes of the caches and the log](default-sizes.md)
 - [Dense servers](dense-servers.md)
 - [Node cache, log relaying and io_uring](design-alternatives.md)
 - [Design review](design-review.md)

@@ -60,3 +60,22 @@ Operations that `bench.operations` lacks, in µs, from one run of a separate pro
 | Start and cancel one of 50,000 watches | 7.5 | 8.4 |
 | Open one of 20,000 sessions | 13 | 14 |
 | Consume one of 5,000 messages, 256 at a time | 51 | 56 |
+
+## Cost of each operation
+
+These are medians of three runs at commit c72763c, with 3 nodes and 3 table servers on one 32-vCPU VM that had other work. Runs differ by a
+factor of 2, and by more for the small `get`. Rows have 100-byte values.
+
+| Operation | C++ | Go | C# |
+| --- | --- | --- | --- |
+| `get` of 8 B; of 1 MiB, in ms | 0.18; 1.8 | 0.31; 2.3 | 0.35; 4.3 |
+| Commit of 8 B; of 100,000 rows, in ms | 1.6; 130 | 1.6; 140 | 1.3; 100 |
+| 200,000 rows through `iterate_range`; from a cache, in ms | 120; 31 | 210; 110 | 140; 100 |
+| Cached `get`, in µs | 2.5 | 4.5 | 3.7 |
+| Commits/s of 512 concurrent runs; of one cached session | 127,000; 7,500 | 85,000; 5,600 | 81,000; 7,300 |
+
+```sh
+source scripts/setup.sh && build_preset release tillerkv tillerkv_python tillerkv_c operations_executor
+build_go_programs && install_dotnet && build_dotnet_programs
+PYTHONPATH=build/release/python python3 -m bench.operations --interfaces cpp go dotnet
+```

@@ -4,7 +4,7 @@
 
 A stateless action costs three round trips, and an actor's next action waits for its commit. On separate machines one actor
 reached about 120 actions/s, and the hottest actor of the `arcade` workload fell behind for good. The rules that replace this
-([session-protocol.md](../docs/session-protocol.md#cached-sessions)) were model-checked before any code existed. This entry covers what
+([session_pipeline.h](../src/client/session/session_pipeline.h)) were model-checked before any code existed. This entry covers what
 the model leaves open. Simulated figures are exact for their seed. The others come from a machine with 32 cores at a load average
 of 25 to 90, and are only indicative.
 

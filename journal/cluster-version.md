@@ -12,7 +12,7 @@ Each change of a format needed a stop of all servers, and allowed no rollback.
 | Raise the version once all servers support it | Not built. The last restart would end the chance of a rollback |
 | **An operator raises it with one log record** | All servers change at the same index. Until then, the new release writes only old formats |
 
-[docs/wire-format.md](../docs/wire-format.md#versions) has the rules.
+[src/protocol/cluster_version.h](../src/protocol/cluster_version.h) has the rules.
 
 ## Test
 

@@ -7,7 +7,7 @@ read repeated its keys in full.
 
 ## Decision
 
-A request has a [fixed header](../docs/wire-format.md#commit-requests) of 18 bytes with all that a node needs for roles, flow control
+A request has a [fixed header](../src/protocol/commit_encoding.h) of 18 bytes with all that a node needs for roles, flow control
 and the reply. Written keys, reads and values follow in separate sections, and keys are deltas.
 
 The client writes the header, so it may be false. The leader's `peer-io` thread validates the request once, and refuses it unless the

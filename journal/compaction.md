@@ -29,7 +29,7 @@ times within about 15% are equal. Bytes and peaks vary with timing too.
 | U | Universal | 8d480c3 |
 | I | U with `incremental`, 25% size amplification, `max_compaction_bytes` of 8 buffers and files of 1/4 buffer | Only these options |
 | L | Leveled, with dynamic level sizes, a base level of 8 buffers and files of 1/4 buffer | a57f3fc |
-| S | U's tiers, chosen by the store and merged in key-range steps through `CompactFiles`; see `docs/row-format.md` | 99eec51 |
+| S | U's tiers, chosen by the store and merged in key-range steps through `CompactFiles`; see `src/table/rows/compaction/compaction_planner.cpp` | 99eec51 |
 
 Each cell is load / arcade / moves, one row per run. A peak is the disk use divided by the rows.
 

@@ -7,7 +7,7 @@ release thresholds, an exclusive mode of the compactor and a delay of 10 s. Four
 
 ## Decision
 
-`DiskBudget` treats the free space and the reserve as one amount, and [divides it](../docs/row-format.md#full-disk). What remains is a credit, which bounds the apply lag in `CommitThrottle`.
+`DiskBudget` treats the free space and the reserve as one amount, and [divides it](../src/table/rows/disk_budget.h). What remains is a credit, which bounds the apply lag in `CommitThrottle`.
 The reserve no longer decides anything; it only keeps other programs from taking the space.
 
 | Option | Result |

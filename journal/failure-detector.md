@@ -1,7 +1,7 @@
 # Failure detector
 
 A wrong suspicion costs one takeover, and a late one costs its delay. So the detector waits about as long as a replacement takes.
-[failure-detection.md](../docs/failure-detection.md) lists its users.
+[peer-selection.md](peer-selection.md#the-resulting-timeouts) lists its users.
 
 ## Decisions
 

@@ -275,7 +275,7 @@ tillerkv bench --actors 20000 --cached-sessions --rate 2000 ...
 
 | Promise | Check |
 | --- | --- |
-| P1 to P5; a read at a version is exact | As in [chaos.md](../docs/chaos.md#what-is-checked). The check used to accept a failed read of a strict snapshot, and no longer does |
+| P1 to P5; a read at a version is exact | As in [checker.h](../src/checker/history/checker.h). The check used to accept a failed read of a strict snapshot, and no longer does |
 | A cached call takes effect at most once and in call order (I12, I14) | Each call has an index, which must ascend with the versions. Half of the calls also increment a counter, so a discarded attempt that landed stays visible |
 | Its result rests on current reads (I13) | Its reads equal the replay just before its commit, also if it only reads or throws. Discarded attempts may see anything |
 | A call that times out or is cancelled is unknown only with pending writes, and otherwise retryable | The recorder checks the error, and resolves each unknown outcome |
@@ -415,3 +415,40 @@ At 7d41fee. The README lists the bugs that are still open.
 - A commit of 10 MiB delayed another client by 520 and 680 ms, against a goal of 50 ms. It caused no election.
 - A last copy without `CURRENT`, or with a truncated manifest, is kept but serves nothing, and no command repairs it.
 - Trimming at 150 MiB/s was not run, for lack of disk space.
+
+## Results of the promise checks
+
+The results are model-labelled. A model that did not write the system designed this check, and ran the second column; one of the system's
+authors, also a model, repeated its schedule for the first. Both used unmodified binaries on 41 VMs: 6 table
+machines with 8 vCPUs, and 16 node machines and 19 load machines with 4. The load was 38 `tillerkv chaos record` processes with separate
+keys, half of whose calls used cached sessions, and `tillerkv bench --cached-sessions` at 2,000 commits/s, which verified its data. An
+earlier section has the schedule, the failed runs and what was not checked.
+
+| | Default settings | Forced wrong suspicions |
+| --- | --- | --- |
+| Commit; duration | 555bd88; 280 s | 1420eef; 140 s |
+| Faults | A leader killed, paused or partitioned about every 4 s. Table servers killed, paused, cut off, erased, slowed and drained. Packet loss and clock steps. Power loss of half of the nodes, of a log replica, and of all servers. | The first 140 s of those, power loss of half of the nodes, `--max-suspicion-ms 6`, and about 700 short pauses of the leader |
+| Leader epochs | 80 | 752 |
+| Recorded commits with writes | 12,815,183 | 2,655,075 |
+| Their mean rate | 45,800/s | 19,000/s |
+| Unknown outcomes, all resolved | 571,906 | 134,442 |
+| Longest commit outage | 4.8 s; the schedule cuts off a log majority for 4 s | 2.9 s |
+| P1 to P4, cached sessions and watches | Held | Held |
+| P5 | Held | Held |
+
+The P5 check bounds commit outages to 10 s and requires snapshot reads to succeed within 15 s. It excludes the 4 s of the total power loss and every snapshot read
+that overlaps them. For the next 10 s a snapshot read may wait until commits resume; such reads took up to 6.4 s.
+Rebuilds under this load have not been measured on separate machines with 0.2.0.
+
+At commit 30215d6, `--rate 60000 --tables 5 --duration 120 --seed 1789910231` on a busy 32-vCPU VM made 4,370,124 commits through
+42 failovers. All five promises held, and the longest outage was 715 ms.
+
+At commit cef142c, `--duration 45 --rate 60000 --players 100000 --actor-percent 8 --nodes 10 --tables 5 --faults lose-table` made 3,310,747
+commits on an otherwise idle 32-vCPU VM. All five promises held. The run took 64 s, and its check a further 39 s.
+
+Two runs with wrong suspicions used commit 6ea8889 and `--duration 120 --actor-percent 10`, on a busy 32-vCPU VM. All five promises held.
+
+| Further options | Epochs | Commits | Cached calls | Unknown outcomes | Longest outage |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 2293803751 --tables 5 --table-arg=--max-suspicion-ms=2` | 564 | 847,459 | 532,776 | 31,923 | 2,391 ms |
+| `--seed 1274973685 --players 100 --faults stall-leader --table-arg=--max-suspicion-ms=1` | 1,245 | 442,721 | 295,572 | 19,140 | 254 ms |

@@ -15,7 +15,7 @@ include 1.7 s of loading.
 | Removals in a tree that knows each subtree's newest version, instead of a visit to every key ever removed from a range | 123 s | 21 to 23 s |
 | A hash index for single keys, and 6 concurrent slices of the versions | | 16.6 s |
 | Slices of equal commit counts, 8 of them: half of the steps had no version and no work | | 13 to 14 s |
-| 8 partitions of the keys instead (chosen) | See [chaos.md](../docs/chaos.md) | 9.8 s |
+| 8 partitions of the keys instead (chosen) | See [the results](fault-tests.md#results-of-the-promise-checks) | 9.8 s |
 
 Slices (08915e0) lost because each must first repeat all earlier writes. I expected those to be a fifth of the work; they were half. Each slice also
 needs a whole model, whereas the partitions share the memory of one. About 5 s of the short history's time remain in stages with one thread.

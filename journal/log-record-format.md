@@ -3,7 +3,7 @@
 ## Problem
 
 A log member filtered each record once for each follower, so its work grew with servers times mutations. A commit also had no time,
-client ID or annotation. [docs/log-format.md](../docs/log-format.md#record) has the new layout.
+client ID or annotation. [src/protocol/log_record.h](../src/protocol/log_record.h) has the new layout.
 
 ## Who groups the mutations
 

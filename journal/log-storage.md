@@ -3,7 +3,7 @@
 ## Problem
 
 Each commit waits for one log append, so the append must cost as little as the disk allows. Recovery must also tell a torn last
-write, which is discarded, from damage to synced data, which must be repaired from peers. The format is in `docs/log-format.md`.
+write, which is discarded, from damage to synced data, which must be repaired from peers. The format is in `src/table/log/storage/segmented_log.h`.
 
 ## The write call
 

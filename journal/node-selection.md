@@ -79,7 +79,7 @@ unshare --map-root-user --net python3 -m bench.failover --faults leader_paused -
 
 The ratio of the medians falls from 1.6 to 1.8 to between 1.2 and 1.3, and the paused node's clients no longer change the p99. One pause
 still reached 27 ms, and 24 ms without those clients. The commit stall is 355 to 362 ms in both. This is half the rate of
-[failover.md](../docs/failover.md), where the other clients alone rose 1.8 to 2.4x; the hedge does not affect them.
+the failover measurements of that time, where the other clients alone rose 1.8 to 2.4x; the hedge does not affect them.
 
 ## Cost without a fault
 

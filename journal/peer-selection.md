@@ -17,7 +17,7 @@ the read router and the log follower. The leader used connection timeouts. Each 
 
 `FailureDetector` was written for the lease holder, which it pings continuously. A client cannot afford that, nor a node with
 600 table servers, so it gained a mode that monitors a peer only while it owes a reply, with the first ping at half the timeout.
-[failure-detection.md](../docs/failure-detection.md) lists the users. `Avoidance` replaces three separate return delays.
+[The last section](#the-resulting-timeouts) lists the users. `Avoidance` replaces three separate return delays.
 
 | Choice | Reason, or what happened otherwise |
 | --- | --- |
@@ -78,3 +78,19 @@ The noise is as large as the stalls, so these are no figures for the goal of 20 
 | Killed | 38; 41 | 33; 34 |
 
 An earlier run there at 30,000/s stalled for 33, 72, 273 and 471 ms with a paused server. That was not examined.
+
+## The resulting timeouts
+
+A process pings a silent peer. It suspects the peer after the minimum below, or after four round trips if that is longer, and waits longer after recent delays.
+
+| Observer | Peer | Minimum | Reaction |
+| --- | --- | --- | --- |
+| Log replica | The leader | `--min-suspicion-ms` | Permits an election |
+| Client | Its node | 20 ms | Copies reads, then moves |
+| Node | The leader | 100 ms | After 100 ms more, relays through another node |
+| Node | A shard replica, for reads | 12 ms | Reads from another replica |
+| Node | A shard replica, for caches and watches | 300 ms; 1 s if it has just left another | Moves them to another replica |
+| Shard replica, standby | The source of its log | 50 ms; 9 ms if a read waits | Follows another log replica |
+| Leader | A table server that is about to throttle commits | 20 ms | Stops waiting for it |
+
+A peer that answers pings but is slow is avoided for a while, which doubles with each repetition.

@@ -34,3 +34,19 @@ Three members without their only two other servers still wait: that input equals
 
 In one run with 15 table servers on one machine, four of which stayed off, the first commit came 5.6 s after the restart; 5 s of that is the wait for
 reports. The power loss was SIGKILL and the removal of the restart markers. The largest simulated cluster has 43 table servers.
+
+## The rules of a recovery election
+
+An election without a verified quorum needs the votes of all members, a quorum of them with intact disks, or of a quorum of
+verified and trusted ones. Its `epoch_start` binds their new disk IDs. It verifies none of them until every voter that can count
+in the previous topology has stored that record, so the original of a copy finds no quorum. Each voter stores which disks the
+election may bind. Until the adopted log has reached that epoch, no other disk of those members counts as intact, and no verified one counts beside a trusted one.
+
+The disks of former log members can look like a cluster after a power loss. The other table servers therefore act as *witnesses*: each stores how many
+changes of the members were committed, and a change ends only once half of them have. Without `trust`, the election is refused if a witness reports a later
+change, or if any server or client reports a later commit. It needs replies from most witnesses, unless the absent ones are fewer than a log quorum, and it
+waits 2 s for reports, or 5 s while a server is absent. An address in `--tables` at which the cluster has never had a server counts as an absent witness.
+
+Such an election skips up to 65,000 epochs at random and is recorded in the topology, so that any later commit of another
+history proves a fork. If `trust` lets it proceed without a member, it skips 975,000 more,
+to exceed the epochs of interrupted elections that only this member has stored.

@@ -79,7 +79,7 @@ The roofline is three or four dependent memory accesses for each request, about 
 
 ### Chosen: a cache of key ranges
 
-`docs/row-format.md` describes the segments. A segment is split where adjacent keys have the shortest common prefix, which keeps the
+`src/table/rows/cache/row_segment.h` describes the segments. A segment is split where adjacent keys have the shortest common prefix, which keeps the
 rows of an entity together without knowledge of the schema. Commit 8fb9b37 is the last with the hash table.
 
 The machine was shared, at a load average of 20 to 60, unless a figure says "idle". Figures are CPU µs per commit.

@@ -5,7 +5,7 @@ none of the original runs at 60,000 commits/s was repeated. Each test passes, an
 
 ## A transaction that has waited yields to newer ones, for 10 to 16 s
 
-**Reproduced; it is the documented [order under overload](../docs/overload.md).** With 12,000 transactions in 6 s and a timeout of 4 s, 9,567 committed, 2,431 got
+**Reproduced; it is the documented [order under overload](../src/node/admission_queue.h).** With 12,000 transactions in 6 s and a timeout of 4 s, 9,567 committed, 2,431 got
 `overloaded`, and 2 were in flight at their timeout. No call took over 4,004 ms. The wait is bounded by the caller's timeout, and by nothing shorter.
 Arrival order would start only transactions that are about to expire ([retry-storm.md](retry-storm.md)). Test: `AdmissionOrderTest`.
 

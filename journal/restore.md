@@ -44,3 +44,15 @@ then cost 20 of 21 archived commits, with exit status 0. That rule is gone: with
 
 Waiting for all three replicas made every import and prefix restore fail while a zone was down. A replica without the files already copied the shard at the publication, so the leader now
 omits one that has been down for 6 s. At first a move to that server still delayed the publication until the dead-server timeout: the test took 64 s, and 10 s once that move was ignored.
+
+## Speed of a restore and a standby cluster
+
+These are three runs of `bench/restore.py`, with 100,000 actors and 60,000 offered commits/s, and both clusters on one shared 32-core machine.
+
+| Measure | Result |
+| --- | --- |
+| Full restore with 30 s of log | 1.2 to 1.3 s, of which 0.3 to 0.4 s without the log |
+| Standby lag | Median 0.5 to 0.7 s, maximum 0.8 to 3.1 s |
+| Catch-up of a standby | 231,000 to 284,000 commits/s |
+| From `promote` to the first commit | About 1.5 s |
+| Share of the archive that one player's rollback reads (two runs) | 0.04 to 0.05% |

@@ -41,7 +41,7 @@ state.
 compression, no write-ahead log. It was not tuned further, and lacks split keys and bounded scans.
 
 **B. Recent versions in memory over single-version RocksDB** (`f26961c`, then `813517c`; about 2,900 lines), described in
-`docs/row-format.md`. A hash-indexed buffer is written as a file and ingested. A hard link to that file, a second file
+`src/table/rows/rocks_row_store.h`. A hash-indexed buffer is written as a file and ingested. A hard link to that file, a second file
 with the overwritten versions, and a periodic checkpoint are the history, which is deleted whole and never compacted.
 
 | 200,000 actors | Writer | Flush and compaction | Point reads | Range reads |

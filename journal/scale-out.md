@@ -3,7 +3,7 @@
 ## Problem
 
 Sharding had run only with under 100 MB, and the row store with a few GB. The targets were 200 GB on many small servers, 24 larger
-servers, 200 nodes, and an estimate for 30 TB. `docs/sizing.md` has the resulting figures and commands.
+servers, 200 nodes, and an estimate for 30 TB. [earlier-sizing.md](earlier-sizing.md) has the resulting figures and commands.
 
 ## The machines limit most results
 
@@ -65,7 +65,7 @@ The root cause was universal compaction's need for free space; [compaction.md](c
 ## 200 GB, second attempt
 
 Commit 99eec51, on 47 table servers instead of 73, with the same disks. Links among the leader and the log members carried 100 to
-230 MB/s, and links from them to the first client machines 45 to 80. All traffic used `--zipf 0.4`. `docs/sizing.md` has the figures.
+230 MB/s, and links from them to the first client machines 45 to 80. All traffic used `--zipf 0.4`. [earlier-sizing.md](earlier-sizing.md) has the figures.
 
 | Run | Result |
 | --- | --- |

@@ -3,7 +3,7 @@
 ## Problem
 
 The leader must spread shards, replace servers and bound the apply lag, with no state but the topology, and without slowing a
-failover. The rules are in `docs/sharding.md`. The planners are pure functions of the topology and the servers' reports.
+failover. The thresholds are in `src/table/placement/management_options.h`. The planners are pure functions of the topology and the servers' reports.
 
 ## Balancing
 
@@ -102,7 +102,7 @@ still take each retention period in full, and every log member takes all writes 
 
 ## Latency during topology changes
 
-`bench/topology.py`, at 60,000 commits/s on one machine. The goal, a p99 within 2x, is met only by the drain; `docs/sizing.md` has the
+`bench/topology.py`, at 60,000 commits/s on one machine. The goal, a p99 within 2x, is met only by the drain; [earlier-sizing.md](earlier-sizing.md) has the
 final runs. The comparisons are single runs, not alternated, and other changes landed between them, so the gains are indications.
 
 | Machine | Version | Add | Drain | Rebuild |
@@ -141,3 +141,24 @@ filtered separately. Routing each mutation once per record is not built, and wou
 - Small neighbors on different servers are never merged.
 - Placement knows nothing about racks, zones or disk capacity.
 - Every change logs the whole topology. [scale-out.md](scale-out.md) has its cost.
+
+## Log trimming and throttling with full or stalled disks
+
+Older records are discarded once two connected replicas of every shard have flushed them. While a shard has fewer, the log grows without limit.
+Even with a small retention, up to 4 GiB or 1,048,576 records are kept for any other server that still needs them.
+
+A full or failing log disk suspends its retention for an hour, is trimmed, and then accepts writes again. While most log disks are full, no election succeeds, so every node
+trims the records that all servers with shards have flushed. While full log disks prevent commits, the log is not kept for a
+server that has been disconnected for `--dead-server-timeout`, and that leader does not keep it again while a server is dead. If a shard then lacks two connected replicas, grow the log disks.
+
+Commits wait while the second-best connected replica of some shard has more than 32 MiB of log left to apply. One slow server of
+three therefore slows nothing, unless it is a lagging log member.
+A replica that is connected but stalled or failing counts as lagging, and `tillerkv status` names
+it. After 500 ms without progress it no longer throttles commits, unless all connected replicas of a shard are stalled.
+If the second-best replica is far behind, as after a restart, commits proceed at half of its apply rate until it has caught up.
+A replica that has reached no log replica with newer records for 2 s counts as disconnected, and throttles nothing.
+Nor does a replica whose next record has been trimmed.
+
+Commits are also limited to 8 MiB/s while a shard is moving away from a server whose free disk space has halved within the last
+one to two minutes and which holds over twice the mean size, if that is true of most of the shard's replicas.
+The moves can then end before the disks are full.

@@ -248,3 +248,13 @@ trim_past_lagging_server                           2272088      263095
 undecided_sequence_aborted                         3383534      790180
 verification_by_catch_up                           1800201      597300
 ```
+
+## Seeds of commit 30215d6
+
+At commit 30215d6, none of these seeds failed:
+
+| Mode | First seed | Seeds |
+| --- | --- | --- |
+| Default | 47000000 | 15,382 |
+| `--actors` | 48000000 | 10,825 |
+| `--wrong-suspicions` | 49000000 | 15,309 |

@@ -51,7 +51,7 @@ What the run showed for 3 TB:
 
 ## 46 machines at f6326bd
 
-The question was what the adaptive opening window and the relay of the log gain on a real network. docs/failover.md has the faults.
+The question was what the adaptive opening window and the relay of the log gain on a real network. docs/performance.md#failover has the faults.
 
 - **Killing the leader with both standbys overloads the cluster.** The probable cause is that the new leader has none of the 2,000,000 client rows, and reads one for each commit and claim. It is not traced.
   That run outlasted its time, so the later runs with table and zone faults started on only 7 engines, and say nothing. It also left unknown outcomes, so the final verification could check only items and gold.
@@ -86,3 +86,22 @@ No more than 500 machines were available, so 459 servers took the place of 600. 
 
 The machines stood unused for about 35 minutes around the failed start, and their budget ended before the slow member was drained. The script's only deadline is 30 minutes for a step.
 The next attempt should keep shards off the log members, and needs a driver that reacts to a failed start or a slow replica without an operator.
+
+## Failover with owner leases on one machine
+
+These runs have 40 engines, a TTL of 500 ms, 2,000,000 actors and 60,000 commits/s. Cells are the median / worst in ms.
+
+A 32-vCPU AMD EPYC VM runs all processes, and is two thirds busy before a fault.
+
+```sh
+python3 -m bench.failover --cached-sessions --owner-leases --count 4 --interval 5 --faults leader_paused leader_sigkill
+```
+
+| Fault | Stall | Takeover | Recovery of the other actors |
+| --- | --- | --- | --- |
+| Leader paused, 4 times | 30 / 43 | 1,291 / 1,390 | 1,400 / 1,800 |
+| Leader killed, 4 times | 20 / 22 | 1,232 / 1,277 | 1,300 / 2,900 |
+| Leader and both standbys killed, 6 times, without verification | 87 / 90 | 3,540 / 3,895 | 5,400 / 7,500 |
+| Leader's zone paused once, with 636,000 actors and 6 table servers | 78 | 9,388 | 700 |
+
+Opening all 2,000,000 sessions takes 3.9 to 4.6 s here, and took 6.5 to 9.4 s on the separate machines. The goal is 2 s.

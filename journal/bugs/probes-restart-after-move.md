@@ -12,7 +12,7 @@
 
 ## The clients of a leader that is cut off
 
-docs/client.md promises 0.5 s, and docs/failover.md records about 2 s for a development build on separate machines. The 2 s did not reproduce.
+The manual promised 0.5 s, and recorded about 2 s for a development build on separate machines. The 2 s did not reproduce.
 These are the slowest calls in each partition, in ms, with 3 nodes and one call every 10 ms. The real processes ran in a network namespace, where nftables dropped packets for 3.5 s.
 
 | Setup | Partitions | `run` | Strict snapshot | Cached `run` |

@@ -11,7 +11,7 @@ Likewise, unreadable manifest copies counted as absent, which discarded every se
 
 ## Fix
 
-The truncation is [provisional](../../docs/log-format.md#provisional-truncation) until the replica is verified. An earlier restart reads the
+The truncation is [provisional](../../src/table/log/storage/segmented_log.h) until the replica is verified. An earlier restart reads the
 original segments again, and checks them against the restart marker's write count, which the state preserves. It undoes a
 [partial refill](partial-refill-blocks-election.md). Without a readable manifest copy, the start fails.
 
