@@ -51,13 +51,15 @@ Result<void> probe_commit_path(const std::string& address) {
 LocalCluster::LocalCluster(const ClusterArguments& arguments, ClusterRecord record)
     : arguments_(arguments), record_(std::move(record)) {
   record_.zone_count = arguments.zone_count.value_or(record_.zone_count);
-  int port = arguments.base_port;
-  while (std::ssize(node_addresses_) < arguments.node_count)
-    node_addresses_.push_back(fmt::format("127.0.0.1:{}", port++));
-  while (std::ssize(table_addresses_) < record_.table_count)
-    table_addresses_.push_back(fmt::format("127.0.0.1:{}", port++));
+  auto get_next_address = [&, index = 0] mutable {
+    const int port = arguments.ports.empty() ? arguments.base_port + index : arguments.ports.at(index);
+    ++index;
+    return fmt::format("127.0.0.1:{}", port);
+  };
+  while (std::ssize(node_addresses_) < arguments.node_count) node_addresses_.push_back(get_next_address());
+  while (std::ssize(table_addresses_) < record_.table_count) table_addresses_.push_back(get_next_address());
   while (arguments.has_metrics && std::ssize(metrics_addresses_) < arguments.node_count + record_.table_count)
-    metrics_addresses_.push_back(fmt::format("127.0.0.1:{}", port++));
+    metrics_addresses_.push_back(get_next_address());
 }
 
 Result<void> LocalCluster::start_cluster(Instant deadline) {

@@ -14,6 +14,7 @@ struct ClusterArguments {
   std::optional<int> zone_count;  // By default as in the last run.
   int log_replica_count = 0;
   int base_port = 7100;
+  std::vector<int> ports;  // Of the nodes, then of the table servers. Empty: consecutive from base_port.
   bool has_metrics = false;
   std::string directory = "data";
   Duration lease_duration = StoreOptions().lease_duration;

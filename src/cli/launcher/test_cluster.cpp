@@ -15,38 +15,31 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr Duration kReadyTimeout = 60s;
-constexpr int kMaxReservationAttempts = 1000;
 
-// Consecutive ports that the kernel assigns to no other socket. A server with SO_REUSEADDR can still listen on them.
+// Ports that the kernel assigns to no other socket. A server with SO_REUSEADDR can still listen on them.
 struct PortReservation {
-  int base_port = 0;
+  std::vector<int> ports;
   std::vector<Descriptor> sockets;
 };
 
-bool reserve_next_port(PortReservation& reservation) {
-  const int port = reservation.base_port + static_cast<int>(reservation.sockets.size());
-  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof(address);
-  const int is_enabled = 1;
-  // The option follows the bind, which therefore fails on another reservation.
-  if (port > UINT16_MAX || ::bind(socket.get_number(), reinterpret_cast<sockaddr*>(&address), size) != 0 ||
-      ::getsockname(socket.get_number(), reinterpret_cast<sockaddr*>(&address), &size) != 0 ||
-      ::setsockopt(socket.get_number(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0) {
-    return false;
-  }
-  if (port == 0) reservation.base_port = ntohs(address.sin_port);
-  reservation.sockets.push_back(std::move(socket));
-  return true;
-}
-
+// The ports are not consecutive, because outgoing connections in TIME_WAIT can hold every even ephemeral port.
 Result<PortReservation> reserve_ports(int port_count) {
-  for (int attempt = 0; attempt < kMaxReservationAttempts; ++attempt) {
-    for (PortReservation reservation; reserve_next_port(reservation);) {
-      if (std::ssize(reservation.sockets) == port_count) return reservation;
+  PortReservation reservation;
+  while (std::ssize(reservation.ports) < port_count) {
+    Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof(address);
+    const int is_enabled = 1;
+    // The option follows the bind, which therefore avoids the ports of other reservations.
+    if (::bind(socket.get_number(), reinterpret_cast<sockaddr*>(&address), size) != 0 ||
+        ::getsockname(socket.get_number(), reinterpret_cast<sockaddr*>(&address), &size) != 0 ||
+        ::setsockopt(socket.get_number(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0) {
+      return make_error(ErrorCode::io_error, "cannot reserve {} ports: {}", port_count, describe_errno());
     }
+    reservation.ports.push_back(ntohs(address.sin_port));
+    reservation.sockets.push_back(std::move(socket));
   }
-  return make_error(ErrorCode::io_error, "cannot reserve {} consecutive ports: {}", port_count, describe_errno());
+  return reservation;
 }
 
 // Restarts the nodes that have exited, and kills the leader. Returns its address once it has exited.
@@ -73,9 +66,9 @@ Result<ExitCode> serve_cluster(const std::string& directory) {
   Result<ClusterRecord> record = load_cluster_record(directory);
   RETURN_IF_ERROR(record);
   ClusterArguments arguments{.directory = directory, .table_arguments = {"--marker-dir", directory}};
-  Result<PortReservation> ports = reserve_ports(arguments.node_count + record->table_count);
-  RETURN_IF_ERROR(ports);
-  arguments.base_port = ports->base_port;
+  Result<PortReservation> reservation = reserve_ports(arguments.node_count + record->table_count);
+  RETURN_IF_ERROR(reservation);
+  arguments.ports = reservation->ports;
   LocalCluster cluster(arguments, std::move(*record));
   RETURN_IF_ERROR(cluster.start_cluster(std::chrono::steady_clock::now() + kReadyTimeout));
   if (cluster.is_terminating()) return ExitCode::success;
