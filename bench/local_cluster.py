@@ -60,6 +60,11 @@ class Server:
             return self.child.poll() is None
         return Path(f"/proc/{self.pid}").exists()
 
+    def is_paused(self) -> bool:
+        with contextlib.suppress(OSError):
+            return "(stopped)" in Path(f"/proc/{self.pid}/status").read_text()
+        return False
+
     def stop_process(self, number: signal.Signals = signal.SIGKILL) -> None:
         self.send_signal(number)
         wait_until(lambda: not self.is_running(), f"exit of {self.address}")
@@ -96,7 +101,10 @@ class LocalCluster:
         return [str(self.binary), subcommand, *self.client_options, "--json", *map(str, arguments)]
 
     def get_status(self) -> Json:
-        status: Json = json.loads(subprocess.run(self.build_command("status"), capture_output=True).stdout)
+        # The command waits the whole timeout for a paused server. A running one may be slow on a busy machine.
+        timeout = 0.5 if any(server.is_paused() for server in self.servers) else 3
+        command = self.build_command("status", "--timeout", timeout)
+        status: Json = json.loads(subprocess.run(command, capture_output=True).stdout)
         return status
 
     def find_nodes(self, status: Json, role: str) -> list[Server]:

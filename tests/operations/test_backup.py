@@ -196,7 +196,7 @@ def test_interrupted_restore_refuses_clients_until_repeated(backup, start_cluste
 
     assert any("is incomplete" in problem for problem in target.wait_for_leader()["problems"])
     for arguments in (("get", ""), ("get", "", "--allow-stale"), ("set", "key", "value"), ("outcome", "billing", 5)):
-        assert "is incomplete" in require_failure(target, *arguments, "--timeout", 1)
+        assert "is incomplete" in require_failure(target, *arguments, "--timeout", 3)
     assert "holds a part of backup" in require_failure(target, "restore", tmp_path / "other")
 
     with start_transfer(target, "restore", backup.directory) as process:

@@ -36,10 +36,14 @@ def replace_disk(table):
     table.start_if_stopped()
 
 
+def wait_for_problem(cluster, text):
+    wait_until(lambda: any(text in problem for problem in cluster.get_status()["problems"]), f"problem {text!r}")
+
+
 def check_problem_is_reported(cluster, server, kind, text):
     wait_until(lambda: text in wait_for_readiness(server, 503), f"readiness problem {text!r}")
     wait_until(lambda: get_metrics(server).get(f'tillerkv_health_problems{{kind="{kind}"}}'), f"metric {kind}")
-    wait_until(lambda: any(text in problem for problem in cluster.get_status()["problems"]), f"problem {text!r}")
+    wait_for_problem(cluster, text)
     assert not cluster.get_status()["is_healthy"]
     result = run_command(cluster, "wait", "--timeout", 0.1)
     assert result.returncode == 4 and text in result.stderr

@@ -160,11 +160,13 @@ def test_last_part_publishes_unless_a_key_repeats(cluster, tmp_path):
 
 def test_abort_frees_the_range_and_the_files(cluster, large_input):
     with start_slow_import(cluster, "--prefix", "large/", large_input[0]) as process:
+        process.send_signal(signal.SIGSTOP)
         with tillerkv.connect(cluster.addresses) as db, pytest.raises(tillerkv.RangeReservedError, match="import"):
             write_rows(db, [(b"large/key", b"")])
         assert count_staged_files(cluster) > 0
         assert [job["begin"] for job in cluster.get_status()["imports"]] == ["large/"]
         require_success(cluster, "import", "--prefix", "large/", "--abort")
+        process.send_signal(signal.SIGCONT)
         assert "was aborted" in process.communicate(timeout=60)[1]
     require_success(cluster, "set", "large/key", "value")
     assert read_prefix(cluster, b"large/") == [(b"large/key", b"value")]

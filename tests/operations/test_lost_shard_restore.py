@@ -3,24 +3,21 @@
 import pytest
 import tillerkv
 from archive_support import start_archiver, wait_for_version
+from lost_shard_support import kill_servers, kill_user_shard
 from restore_support import SHORT_LOG, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success
 from test_import import write_file
-from test_zones import FAST_MOVES, load_rows, run_successfully
+from test_zones import run_successfully
+
+
+def declare_disks_lost(cluster, names):
+    for name in names:
+        run_successfully(cluster, "drain", name, "--force")
 
 
 def lose_servers(cluster, names):
-    """Moves the log away from the table servers, kills them, and declares their disks lost."""
-    roles = {table["name"]: table["log_role"] for table in cluster.get_status()["tables"]}
-    spare_names = [name for name, role in roles.items() if role == "none" and name not in names]
-    for name in names:
-        if roles[name] == "member":
-            run_successfully(cluster, "replace-log", name, spare_names.pop())
-    for table in cluster.tables:
-        if table.get_option("--name") in names:
-            table.stop_process()
-    for name in names:
-        run_successfully(cluster, "drain", name, "--force")
+    kill_servers(cluster, names)
+    declare_disks_lost(cluster, names)
 
 
 def test_user_and_system_rows_return_from_archive_and_live_log(start_cluster, tmp_path):
@@ -51,18 +48,17 @@ def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):
 
 
 def test_unarchived_import_is_named_and_needs_force(start_cluster, tmp_path):
-    cluster = start_cluster("--tables", 6, *FAST_MOVES)
-    rows = load_rows(cluster)
-    require_success(cluster, "backup", tmp_path / "backup")
-    shards = run_successfully(cluster, "shards")
-    shard = next(shard for shard in shards if set(shard["replicas"]) != set(shards[-1]["replicas"]))
-    key = min(key for key in rows if key.decode() >= shard["begin"])
-    path = write_file(tmp_path / "rows.jsonl", [(key + b"/imported", b"")])
-    version = require_success(cluster, "import", "--prefix", key.decode() + "/", path)["version"]
-    require_success(cluster, "set", key.decode(), "later")
-    lose_servers(cluster, shard["replicas"])
+    def import_row(cluster, key):
+        path = write_file(tmp_path / "rows.jsonl", [(key + b"/imported", b"")])
+        version = require_success(cluster, "import", "--prefix", key.decode() + "/", path)["version"]
+        require_success(cluster, "set", key.decode(), "later")
+        return version
 
-    command = ("restore", tmp_path / "backup", "--lost-shards")
+    setup = kill_user_shard(start_cluster, tmp_path, import_row)
+    cluster, rows, key, version = setup.cluster, setup.rows, setup.key, setup.result
+    declare_disks_lost(cluster, setup.shard["replicas"])
+
+    command = ("restore", setup.backup, "--lost-shards")
     assert f"versions {version} to {version}" in require_failure(cluster, *command)
     with pytest.raises(tillerkv.RangeLostError):
         read_rows(cluster)

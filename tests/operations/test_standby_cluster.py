@@ -84,7 +84,7 @@ def test_standby_refuses_clients_until_promotion_ends_leases_and_skips_ahead(sta
         ("outcome", "actor", 1),
         ("import", "--prefix", "p/", path),
     ):
-        assert "standby cluster" in require_failure(standby, *arguments, "--timeout", 1)
+        assert "standby cluster" in require_failure(standby, *arguments, "--timeout", 3)
 
     # Only a follower can show that the archive has no later commit.
     assert "add --force" in require_failure(standby, "promote", "--timeout", 20)

@@ -1,4 +1,4 @@
-"""Zones, maintenance and lost ranges, through the commands that an operator runs."""
+"""Zones and maintenance, through the commands that an operator runs."""
 
 import json
 import os
@@ -114,47 +114,3 @@ def test_maintenance_of_a_zone_starts_and_ends(start_cluster):
     wait_until(lambda: list_maintained_tables() == ["table-3"], "the end for one server")
     run_successfully(cluster, "maintenance", "zone-0", "--duration", 0)
     wait_until(lambda: list_maintained_tables() == [], "the end")
-
-
-def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_cluster, tmp_path):
-    cluster = start_cluster("--tables", 6, *FAST_MOVES)
-    rows = load_rows(cluster)
-    run_successfully(cluster, "backup", tmp_path / "whole")
-    shards = run_successfully(cluster, "shards")
-    shard = next(shard for shard in shards if set(shard["replicas"]) != set(shards[-1]["replicas"]))
-    roles = {table["name"]: table["log_role"] for table in cluster.get_status()["tables"]}
-    spare_names = [name for name, role in roles.items() if role == "none" and name not in shard["replicas"]]
-    for name in shard["replicas"]:
-        if roles[name] == "member":
-            run_successfully(cluster, "replace-log", name, spare_names.pop())
-    for table in cluster.tables:
-        if table.get_option("--name") in shard["replicas"]:
-            table.stop_process()
-    range_text = f'no readable replica: ["{shard["begin"]}", '
-    assert any(range_text in problem for problem in cluster.get_status()["problems"])
-
-    results = [run_successfully(cluster, "drain", name, "--force")[0] for name in shard["replicas"]]
-    assert [result["is_complete"] for result in results] == [False, False, True]
-    lost_key = next(key for key in KEYS if key >= shard["begin"].encode())
-    with pytest.raises(tillerkv.RangeLostError):
-        write_row(cluster, lost_key)
-    with pytest.raises(tillerkv.RangeLostError):
-        read_rows(cluster, [lost_key])
-    write_row(cluster, b"written-later")
-    assert any("are lost" in problem for problem in cluster.get_status()["problems"])
-
-    lost_ranges = run_successfully(cluster, "backup", tmp_path / "rest")[0]["lost_ranges"]
-    lost_keys = {key for key in KEYS for lost in lost_ranges if lost["begin"] <= key.decode() < lost["end"]}
-    assert lost_key in lost_keys and len(lost_keys) < len(KEYS)
-    new_cluster = start_cluster()
-    assert run_successfully(new_cluster, "restore", tmp_path / "rest")[0]["lost_ranges"] == lost_ranges
-    expected_rows = rows | dict.fromkeys(lost_keys) | {b"written-later": b"value"}
-    assert read_rows(new_cluster, expected_rows) == expected_rows
-    prefix_options = ["--prefix", lost_key.decode(), "--yes", "--force"]
-    run_successfully(new_cluster, "restore", tmp_path / "whole", *prefix_options)
-    assert "was lost before" in run_command(new_cluster, "restore", tmp_path / "rest", *prefix_options).stderr
-    assert read_rows(new_cluster, [lost_key]) == {lost_key: rows[lost_key]}
-
-    run_successfully(cluster, "restore", tmp_path / "whole", "--prefix", "row/", "--yes", "--force")
-    assert read_rows(cluster, KEYS) == rows
-    write_row(cluster, lost_key)

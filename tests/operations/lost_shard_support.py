@@ -1,0 +1,55 @@
+"""Clusters in which all replicas of a shard are dead."""
+
+import itertools
+import types
+
+from test_zones import FAST_MOVES, load_rows, run_successfully
+
+MAX_SETUP_COUNT = 4
+
+
+def kill_servers(cluster, names):
+    """Moves the log away from the table servers, and kills them."""
+    roles = {table["name"]: table["log_role"] for table in cluster.wait_until_healthy()["tables"]}
+    spare_names = [name for name, role in roles.items() if role == "none" and name not in names]
+    for name in names:
+        if roles[name] == "member":
+            run_successfully(cluster, "replace-log", name, spare_names.pop())
+    for table in cluster.tables:
+        if table.get_option("--name") in names:
+            table.stop_process()
+
+
+def find_user_shard(shards):
+    """Returns the first shard whose replicas are not those of any system row."""
+    system_replicas = [set(shard["replicas"]) for shard in shards if shard["end"].startswith(r"\xff")]
+    return next(shard for shard in shards if set(shard["replicas"]) not in system_replicas)
+
+
+def is_first_dead_range(shards, names, begin, end):
+    """Whether the rows that only the servers `names` hold start at `begin`, reach `end`, and include no system row."""
+    dead_shards = [shard for shard in shards if set(shard["replicas"]) <= set(names)]
+    if not dead_shards or any(shard["incoming"] or shard["end"].startswith(r"\xff") for shard in dead_shards):
+        return False
+    range_shards = itertools.takewhile(lambda shard: shard["begin"] < end, shards[shards.index(dead_shards[0]) :])
+    return dead_shards[0]["begin"] == begin and all(shard in dead_shards for shard in range_shards)
+
+
+def kill_user_shard(start_cluster, directory, prepare_key=lambda cluster, key: None):
+    """Loads and backs up a cluster, calls `prepare_key` with the first key of a shard, and kills that shard's replicas.
+
+    The leader may move the shard at any time before the kill. The set-up then starts again with a new cluster.
+    """
+    for index in range(MAX_SETUP_COUNT):
+        cluster, backup = start_cluster("--tables", 6, *FAST_MOVES), directory / f"backup-{index}"
+        rows = load_rows(cluster)
+        run_successfully(cluster, "backup", backup)
+        shard = find_user_shard(run_successfully(cluster, "shards"))
+        key = min(key for key in rows if key.decode() >= shard["begin"])
+        result = prepare_key(cluster, key)
+        kill_servers(cluster, shard["replicas"])
+        if is_first_dead_range(
+            run_successfully(cluster, "shards"), shard["replicas"], shard["begin"], key.decode() + "0"
+        ):
+            return types.SimpleNamespace(cluster=cluster, rows=rows, backup=backup, shard=shard, key=key, result=result)
+    raise RuntimeError(f"the selected shard moved before the kill in each of {MAX_SETUP_COUNT} clusters")

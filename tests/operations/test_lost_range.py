@@ -1,0 +1,39 @@
+"""A cluster with a key range whose replicas are all lost."""
+
+import pytest
+import tillerkv
+from lost_shard_support import kill_user_shard
+from test_health import wait_for_problem
+from test_zones import KEYS, read_rows, run_command, run_successfully, write_row
+
+
+def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_cluster, tmp_path):
+    setup = kill_user_shard(start_cluster, tmp_path)
+    cluster, rows, shard, lost_key = setup.cluster, setup.rows, setup.shard, setup.key
+    range_text = f'no readable replica: ["{shard["begin"]}", '
+    wait_for_problem(cluster, range_text)
+
+    results = [run_successfully(cluster, "drain", name, "--force")[0] for name in shard["replicas"]]
+    assert [result["is_complete"] for result in results] == [False, False, True]
+    with pytest.raises(tillerkv.RangeLostError):
+        write_row(cluster, lost_key)
+    with pytest.raises(tillerkv.RangeLostError):
+        read_rows(cluster, [lost_key])
+    write_row(cluster, b"written-later")
+    wait_for_problem(cluster, "are lost")
+
+    lost_ranges = run_successfully(cluster, "backup", tmp_path / "rest")[0]["lost_ranges"]
+    lost_keys = {key for key in KEYS for lost in lost_ranges if lost["begin"] <= key.decode() < lost["end"]}
+    assert lost_key in lost_keys and len(lost_keys) < len(KEYS)
+    new_cluster = start_cluster()
+    assert run_successfully(new_cluster, "restore", tmp_path / "rest")[0]["lost_ranges"] == lost_ranges
+    expected_rows = rows | dict.fromkeys(lost_keys) | {b"written-later": b"value"}
+    assert read_rows(new_cluster, expected_rows) == expected_rows
+    prefix_options = ["--prefix", lost_key.decode(), "--yes", "--force"]
+    run_successfully(new_cluster, "restore", setup.backup, *prefix_options)
+    assert "was lost before" in run_command(new_cluster, "restore", tmp_path / "rest", *prefix_options).stderr
+    assert read_rows(new_cluster, [lost_key]) == {lost_key: rows[lost_key]}
+
+    run_successfully(cluster, "restore", setup.backup, "--prefix", "row/", "--yes", "--force")
+    assert read_rows(cluster, KEYS) == rows
+    write_row(cluster, lost_key)
