@@ -38,6 +38,26 @@ The adaptive window alone removed the long stalls, and small batches then halved
 the node count, and a target of twice the lowest latency of a round. A lower target takes noise for a queue. The limit of a batch later became 256, because we suspected that 128 in each of four
 batches in flight bounded the claims at the observed 80,000/s. Takeovers then took 1,123 to 1,571 ms instead of 1,246 to 1,390, which is within the noise.
 
+## A larger window, and a later preload
+
+Commit 87988d3f ran on an idle 32-vCPU VM with the same load, and with three constants changed between faults. Each figure is one pause or kill of the leader, in ms.
+
+| Minimum window of all clients | Claims in a batch | Preload delay | Takeover, median engine | Takeover, worst engine | Recovery of the other actors, worst engine |
+| --- | --- | --- | --- | --- | --- |
+| 4,096 (unchanged) | 256 | 500 | 1,021, 951 | 1,049, 1,000 | 2,000, 1,700 |
+| 4,096 | 256 | 2,000 | 983, 1,045, 1,173 | 1,039, 1,139, 1,283 | None, 1,100, 1,300 |
+| 16,384 | 256 | 2,000 | 854, 971 | 944, 1,188 | 1,800, 1,400 |
+| 16,384 | 1,024 | 2,000 | 943, 823, 830 | 1,113, 1,066, 942 | 1,700, 1,100, 2,000 |
+
+- The lease's end is known after 540 to 610 ms. The median engine's other actors recover within about 300 ms of its last claim, so the claims determine both figures.
+- A later preload gains nothing. The larger window gains the median engine about 170 ms, but the worst engine, which defines the takeover, nothing beyond the noise.
+- After the leader and both standbys were killed, once each, the last row took 2,271 ms for 150,000 actors, and the first 3,126 ms. But 34 of 40 engines then did not recover within 5 s,
+  against a worst recovery of 3.5 s. The lease's end was known after 690 ms.
+- Between 4 and 7 cores stay idle during the claims. The engines take about 8 and the nodes' `node` threads 6, with or without claims. The largest increase is in the shards' read threads, from 1 to about 2.4 cores.
+
+The constants are unchanged. Counting every request of a node as its heartbeat would end a lease about 50 ms sooner, and was rejected by inspection: while a backlog drains slowly,
+requests keep arriving although the renewals between them are more than a TTL apart, so a healthy lease could end.
+
 ## Other changes
 
 | Change | Where | Gain |

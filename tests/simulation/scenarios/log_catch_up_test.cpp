@@ -1,4 +1,6 @@
 // A log member that returns under load, and lacks records that the leader no longer has in memory.
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -58,6 +60,17 @@ TEST_F(LogCatchUpTest, SecondFaultStallsCommitsOnlyForTransferOfBacklog) {
   EXPECT_LT(run_load(1s), 100);
   get_cluster().kill_process(get_table(1));
   EXPECT_LT(run_load(1s), to_milliseconds(kAbsenceDuration + 1s));
+}
+
+// Expected to fail: a log has no gaps, so the returned member acknowledges no record before it has the backlog.
+TEST_F(LogCatchUpTest, ExpectedFailureSecondFaultDuringCatchUpStallsNoCommit) {
+  for (const Machine& node : get_cluster().get_nodes()) {
+    get_network().set_bandwidth(node.address, get_table(0).address, 2 * kLoadBytesPerSecond);
+  }
+  run_load(500ms);
+  get_cluster().kill_process(get_table(1));
+  const std::int64_t max_latency_ms = run_load(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 100), "max_latency_ms");
 }
 
 using ShortLeaseCatchUpTest = Scenario;

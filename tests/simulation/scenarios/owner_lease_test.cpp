@@ -1,4 +1,6 @@
 // Owner leases (I16), through the C++ client.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/scenarios/owner_lease_fixture.h"
 #include "tests/support/simulated_loop.h"
 
@@ -193,6 +195,52 @@ TEST_F(OwnerLeaseTest, OnlyDeadEngineLosesLeaseWhileLeadersChangeWithinTtl) {
   }
 
   EXPECT_EQ(count_live_leases(reader), 2);
+}
+
+// Expected to fail: each leader must itself miss two renewals, because its predecessor may have received one.
+TEST_F(OwnerLeaseTest, ExpectedFailureLeaseExpiresUnderShortLivedLeaders) {
+  start_nodes(5);
+  const Engine& reader = start_engine(get_follower());
+  const Engine& dead = start_engine(get_follower());
+  require_value(wait_for(dead.database.open_lease("dead", {.ttl = 4s})));
+  run_for(4s);
+
+  dead.host->set_paused(true);
+  for (int count = 0; count < 10; ++count) {
+    Machine& leader = get_leader();
+    get_cluster().kill_process(leader);
+    get_cluster().start_process(leader);
+    run_for(1200ms);
+  }
+
+  const std::ptrdiff_t live_lease_count = count_live_leases(reader);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(live_lease_count, 1), "live_lease_count");
+  run_for(5s);
+  EXPECT_EQ(count_live_leases(reader), 1);
+}
+
+// Expected to fail: a node moves its watches only after a timeout of their stream.
+TEST_F(OwnerLeaseTest, ExpectedFailureLeaseEventIsPromptWhileTableServerIsPaused) {
+  start_nodes();
+  const Engine& reader = start_engine(get_follower());
+  Duration max_delay{};
+  for (const Machine& table : get_cluster().get_tables()) {
+    const Engine& revoked = start_engine(get_follower());
+    const Stream<LeaseRecord> changes = reader.database.watch_leases();
+    ASSERT_EQ(read_elements(changes).size(), 2U);
+    run_for(10s);
+
+    table.host->set_paused(true);
+    require_value(wait_for(reader.database.revoke_lease(revoked.lease.get_id())));
+    const Duration end_time = get_time();
+    EXPECT_EQ(require_value(wait_for(changes.read_batch())).at(0).id, revoked.lease.get_id());
+    max_delay = std::max(max_delay, get_time() - end_time);
+    table.host->set_paused(false);
+    changes.close();
+  }
+
+  EXPECT_LT(to_milliseconds(max_delay), 1500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_milliseconds(max_delay), 100), "max_delay");
 }
 
 TEST_F(OwnerLeaseTest, LeaseOutlivesLongTaskOnClientThread) {
