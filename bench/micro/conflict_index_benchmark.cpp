@@ -41,7 +41,10 @@ class History {
     for (PackedTransaction& transaction : batch_) pack_transaction(transaction, clear_range_percent);
     const double start = get_thread_seconds();
     for (const PackedTransaction& transaction : batch_) {
-      if (&transaction != &batch_.back()) index_.prefetch_reads(std::next(&transaction)->reads);
+      if (&transaction != &batch_.back()) {
+        index_.prefetch_reads(std::next(&transaction)->reads, version_ - snapshot_age);
+        index_.prefetch_writes(std::next(&transaction)->mutations);
+      }
       benchmark::DoNotOptimize(index_.find_conflict(transaction.reads, version_ - snapshot_age));
       index_.add_writes(transaction.mutations, ++version_);
     }

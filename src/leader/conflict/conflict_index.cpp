@@ -55,9 +55,20 @@ class ConflictIndex::Implementation {
     return check->is_complete();
   }
 
-  void prefetch_reads(std::string_view reads) const {
-    if (!recent_writes_) return;
-    visit_read_ranges(reads, [&](const ReadRange& range) { recent_writes_->prefetch_slots(range.begin); });
+  void prefetch_reads(std::string_view reads, Version snapshot_version) const {
+    if (!recent_writes_ || reads.size() > kMaxPrefetchedBytes) return;
+    const bool is_filtered = should_use_filter(recent_writes_->find_first_sequence(snapshot_version));
+    visit_read_ranges(reads, [&](const ReadRange& range) {
+      const std::optional<std::uint64_t> hash = conflict::hash_range(range);
+      if (!hash) return;
+      recent_writes_->prefetch_slot(*hash);
+      if (is_filtered) filter_->prefetch_block(*hash);
+    });
+  }
+
+  void prefetch_writes(std::string_view mutations) const {
+    if (!recent_writes_ || mutations.size() > kMaxPrefetchedBytes) return;
+    visit_mutations(mutations, [this](const Mutation& mutation) { recent_writes_->prefetch_slots(mutation.key); });
   }
 
   void add_writes(std::string_view mutations, Version version) {
@@ -99,6 +110,8 @@ class ConflictIndex::Implementation {
   static constexpr std::size_t kFilterBudgetDivisor = 32;
   // The chains of a snapshot within this fraction of the ring are cheaper than the filter.
   static constexpr std::size_t kUnfilteredRingDivisor = 16;
+  // The prefetched lines of a longer list would evict each other.
+  static constexpr std::size_t kMaxPrefetchedBytes = 4096;
   // A clear_range adds at most two intervals.
   static constexpr int kPrunedIntervalsPerStep = 3;
   // More than the writes of any one valid request.
@@ -108,10 +121,7 @@ class ConflictIndex::Implementation {
   std::optional<Conflict> search_reads(std::string_view reads, Version snapshot_version, Work work_limit) {
     if (snapshot_version >= last_version_) return std::nullopt;
     const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
-    const RecentWrites::Sequence segment_sequence = recent_writes_->get_segment_sequence();
-    const bool is_filtered =
-        filter_ && first_sequence + recent_writes_->get_capacity() / kUnfilteredRingDivisor < segment_sequence;
-    if (is_filtered) prefetch_filter(reads);
+    const bool is_filtered = should_use_filter(first_sequence);
     for (ByteReader reader(reads); !reader.is_at_end() && work_ < work_limit;) {
       const ReadRange range{reader.read_string(), reader.read_string()};
       work_ += 4 * conflict::estimate_comparison(range);
@@ -123,12 +133,9 @@ class ConflictIndex::Implementation {
     return std::nullopt;
   }
 
-  void prefetch_filter(std::string_view reads) const {
-    constexpr std::size_t kMaxPrefetchedBytes = 1024;
-    if (reads.size() > kMaxPrefetchedBytes) return;
-    visit_read_ranges(reads, [this](const ReadRange& range) {
-      if (const auto hash = conflict::hash_range(range)) filter_->prefetch_block(*hash);
-    });
+  bool should_use_filter(RecentWrites::Sequence first_sequence) const {
+    return filter_ && first_sequence + recent_writes_->get_capacity() / kUnfilteredRingDivisor <
+                          recent_writes_->get_segment_sequence();
   }
 
   Version find_write(const ReadRange& range, Version snapshot_version, RecentWrites::Sequence first_sequence,
@@ -275,7 +282,11 @@ std::optional<ConflictIndex::Conflict> ConflictIndex::find_conflict(std::string_
   return implementation_->find_conflict(reads, snapshot_version);
 }
 
-void ConflictIndex::prefetch_reads(std::string_view reads) const { implementation_->prefetch_reads(reads); }
+void ConflictIndex::prefetch_reads(std::string_view reads, Version snapshot_version) const {
+  implementation_->prefetch_reads(reads, snapshot_version);
+}
+
+void ConflictIndex::prefetch_writes(std::string_view mutations) const { implementation_->prefetch_writes(mutations); }
 
 void ConflictIndex::add_writes(std::string_view mutations, Version version) {
   implementation_->add_writes(mutations, version);

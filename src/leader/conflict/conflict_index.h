@@ -29,8 +29,9 @@ class ConflictIndex {
   // The answer is incomplete if snapshot_version < get_floor().
   // It first inserts the backlog. It is immediate while a complete check of the same address and snapshot exists.
   std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const;
-  // Starts to load what find_conflict needs for `reads`, and add_writes for the same keys.
-  void prefetch_reads(std::string_view reads) const;
+  // Start to load what find_conflict and add_writes need for the same arguments.
+  void prefetch_reads(std::string_view reads, Version snapshot_version) const;
+  void prefetch_writes(std::string_view mutations) const;
   // Records the packed `mutations`, and does a bounded step of pruning. `version` must not decrease.
   // Writes that exceed one step go into the backlog.
   void add_writes(std::string_view mutations, Version version);

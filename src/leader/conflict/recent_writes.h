@@ -31,8 +31,9 @@ class RecentWrites {
            (next_sequence_ - segment_sequence_ < segment_size_ && next_key_offset_ + key_size <= key_offset_limit_ &&
             version - get_entry(segment_sequence_).version <= kMaxRunSpan);
   }
-  // Lets the cache misses of several calls to add_write or search_chain overlap.
+  // Let the cache misses of several calls to add_write and to search_chain overlap. `hash` is from hash_range.
   void prefetch_slots(std::string_view key) const;
+  void prefetch_slot(std::uint64_t hash) const { __builtin_prefetch(&get_slot(hash)); }
   // Requires has_space.
   void add_write(std::string_view key, Version version);
 

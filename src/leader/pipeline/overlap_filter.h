@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <vector>
 
@@ -17,29 +18,37 @@ class OverlapFilter {
 
   bool may_overlap(const ReadRange& range) const {
     bool has_wider_range = false;
-    const std::uint64_t hash = conflict::visit_shared_prefixes(range, [&](std::uint64_t shorter_hash) {
-      has_wider_range |= slots_[shorter_hash % kSlotCount].equal_count > 0;
-    });
-    const Slot& slot = slots_[hash % kSlotCount];
-    return has_wider_range || slot.equal_count > 0 || slot.longer_count > 0;
+    const std::uint64_t hash = conflict::visit_shared_prefixes(
+        range, [&](std::uint64_t shorter_hash) { has_wider_range |= shared_prefixes_.may_contain_hash(shorter_hash); });
+    return has_wider_range || shared_prefixes_.may_contain_hash(hash) || shorter_prefixes_.may_contain_hash(hash);
   }
 
  private:
-  static constexpr std::size_t kSlotCount = 8192;
+  // A lookup reads only one bit for each counter, so that its memory stays in the first-level cache.
+  class CountingFilter {
+   public:
+    void update_count(std::uint64_t hash, int delta) {
+      const std::size_t index = hash % kSlotCount;
+      counts_[index] += delta;
+      is_positive_[index] = counts_[index] > 0;
+    }
+    bool may_contain_hash(std::uint64_t hash) const { return is_positive_[hash % kSlotCount]; }
 
-  // Counts the added ranges whose shared prefix equals this prefix, and those whose shared prefix extends it.
-  struct Slot {
-    std::int32_t equal_count = 0;
-    std::int32_t longer_count = 0;
+   private:
+    static constexpr std::size_t kSlotCount = 8192;
+
+    std::bitset<kSlotCount> is_positive_;
+    std::vector<std::int32_t> counts_ = std::vector<std::int32_t>(kSlotCount);
   };
 
   void update_counts(const ReadRange& range, int delta) {
     const std::uint64_t hash = conflict::visit_shared_prefixes(
-        range, [&](std::uint64_t shorter_hash) { slots_[shorter_hash % kSlotCount].longer_count += delta; });
-    slots_[hash % kSlotCount].equal_count += delta;
+        range, [&](std::uint64_t shorter_hash) { shorter_prefixes_.update_count(shorter_hash, delta); });
+    shared_prefixes_.update_count(hash, delta);
   }
 
-  std::vector<Slot> slots_{kSlotCount};
+  CountingFilter shared_prefixes_;   // The longest shared prefix of each added range.
+  CountingFilter shorter_prefixes_;  // The proper prefixes of those.
 };
 
 }  // namespace tillerkv

@@ -18,6 +18,7 @@ class RequestPrefetcher {
   // Call before removing the first request of the queue.
   void prefetch_requests() {
     const ClientCache& clients = resolver_.get_client_cache();
+    const ConflictIndex& index = resolver_.get_conflict_index();
     advance_stage(view_count_, 28, 1, [](const PendingRequest& pending) { prefetch_bytes(&pending, sizeof(pending)); });
     advance_stage(byte_count_, 24, 1, [](const PendingRequest& pending) {
       // The fields of a packed request are adjacent.
@@ -29,8 +30,10 @@ class RequestPrefetcher {
     advance_stage(index_count_, 20, 8, [&](const auto& pending) { clients.prefetch_index(pending.request.client_id); });
     advance_stage(entry_count_, 12, 8, [&](const auto& pending) { clients.prefetch_entry(pending.request.client_id); });
     advance_stage(read_count_, 3, 1, [&](const PendingRequest& pending) {
-      const std::string_view reads = pending.request.reads;
-      if (reads.size() <= kMaxPrefetchBytes) resolver_.get_conflict_index().prefetch_reads(reads);
+      const RequestView& request = pending.request;
+      // The groups of a cached session have versions of their own, which are usually old.
+      index.prefetch_reads(request.reads, request.read_groups.empty() ? request.snapshot_version : Version{});
+      index.prefetch_writes(request.mutations);
     });
   }
 

@@ -85,7 +85,10 @@ void Resolver::replay_record(const LogRecord& record, bool is_committed) {
   if (is_committed) durable_version_ = header.last_version;
   record.visit_entries([&](Version version, std::string_view mutations) {
     last_write_version_ = version;
-    if (!is_system_entry(mutations)) return conflict_index_.add_writes(mutations, std::max(version, min_index_version));
+    if (!is_system_entry(mutations)) {
+      conflict_index_.prefetch_writes(mutations);
+      return conflict_index_.add_writes(mutations, std::max(version, min_index_version));
+    }
     cache_system_rows(mutations, version);
     if (!is_committed) uncommitted_rows_.emplace_back(header.last_version, std::string(mutations));
   });
