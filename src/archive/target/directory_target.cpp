@@ -10,6 +10,9 @@
 namespace tillerkv {
 namespace {
 
+// A write of a commit log on the same disk waits behind at most this much of each file. See journal/archive.md.
+constexpr std::size_t kMaxUnsyncedBytes = std::size_t{2} << 20;
+
 bool is_absent(const std::string& path) {
   std::error_code error;
   return !std::filesystem::exists(path, error) && !error;
@@ -18,8 +21,11 @@ bool is_absent(const std::string& path) {
 Result<void> write_file(const std::string& path, std::string_view bytes) {
   auto file = PosixFileSystem().open_file(path, /*is_direct=*/false);
   RETURN_IF_ERROR(file);
-  RETURN_IF_ERROR((*file)->write_at(0, bytes));
-  return (*file)->sync_data();
+  for (std::size_t offset = 0; offset <= bytes.size(); offset += kMaxUnsyncedBytes) {
+    RETURN_IF_ERROR((*file)->write_at(offset, bytes.substr(offset, kMaxUnsyncedBytes)));
+    RETURN_IF_ERROR((*file)->sync_data());
+  }
+  return {};
 }
 
 // Unlike RENAME_NOREPLACE, a link also works on NFS.
