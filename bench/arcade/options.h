@@ -11,7 +11,7 @@
 
 namespace tillerkv::bench {
 
-// The options of `tillerkv bench`; docs/benchmarking.md describes them.
+// The options of `tillerkv bench`; its --help describes them.
 struct BenchOptions {
   std::vector<std::string> addresses = {"127.0.0.1:7100", "127.0.0.1:7101", "127.0.0.1:7102"};
   std::string workload = "arcade";

@@ -1,1 +1,1 @@
-"""Times every operation through C++, Python and the command line. See docs/operation-costs.md."""
+"""Times every operation through C++, Python and the command line. See journal/operation-costs.md."""

@@ -156,7 +156,7 @@ class Reader {
 };
 
 // The state at one version, which stays readable while a handle exists, within the limits on disk space in
-// docs/row-format.md. Beyond them, reads fail with ErrorCode::transaction_too_old.
+// docs/client.md. Beyond them, reads fail with ErrorCode::transaction_too_old.
 class Snapshot : public Reader {
  public:
   explicit Snapshot(std::shared_ptr<client::TransactionState> state) : Reader(std::move(state)) {}

@@ -1,4 +1,4 @@
-// The C API of libtillerkv.so. A function means what the C++ method of its name does; see docs/c-go-csharp.md.
+// The C API of libtillerkv.so. A function means what the C++ method of its name does; see docs/languages.md.
 // All functions are thread-safe, and copy their arguments. The library's threads never call the application.
 #ifndef TILLERKV_C_H
 #define TILLERKV_C_H

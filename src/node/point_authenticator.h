@@ -1,3 +1,9 @@
+// A client sends the `known_point` with the highest index that it has received, unchanged, with every read. A log
+// replica takes it as proof of a commit. With TLS, a node therefore sets the `tag` of every point that it gives to a
+// client, and answers `unavailable` to a read whose point is ahead of its own and has a wrong tag.
+//
+// The tag is the 64-bit SipHash-2-4 of the point's version, epoch and index and the instance ID, as 8 bytes each. Its
+// key is the first 16 bytes of the SHA-256 of the cluster ID, `:` and the content of `commit-point.key`.
 #pragma once
 
 #include <array>

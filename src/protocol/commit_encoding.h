@@ -1,5 +1,21 @@
 // A proto::CommitRequest on the wire: a fixed header, which is all that a node reads, and a body that only the leader
-// decodes. See docs/wire-format.md and journal/commit-request-format.md.
+// decodes. See journal/commit-request-format.md. Integers are little-endian, and write_list.h defines strings.
+//
+//   Offset  Bytes       Field
+//   ------  -----       -----
+//   0       8           id
+//   8       4           The total size that the mutations and reads have when packed. Flow control counts this size
+//   12      2           timeout_ms
+//   14      2           Flags. 1: it has reads. 2: it has a generation. 4: a COMMIT that only clears, or the QUERY or
+//                       ABORT of an import. 8: is_probe, without reads or mutations. 16: is_repeated. 32: an ADMIN
+//                       request other than a restore or an import
+//   16      1           kind
+//   17      1           The lowest role that may send it: 0 is read-only, 1 read-write, 2 admin
+//   18      String      A CommitRequest message with all other fields
+//           String      The keys of the write list
+//           String      The reads. Each is its begin, as a key delta from the previous begin, and its end, as a delta
+//                       from its begin. The first starts from the first written key
+//           To the end  The values of the write list
 #pragma once
 
 #include <string>

@@ -1,5 +1,23 @@
 // The entries of a log record: commits in version order, and the system mutations that share the record's last version.
-// See docs/log-format.md.
+//
+// An entry starts with a tag byte, whose lowest two bits are its kind. If the tag has the flag 4, a key delta follows
+// that changes the current client ID, which is empty at the start of each record.
+//
+//   Kind  Meaning                             Further fields
+//   ----  -------                             --------------
+//   0     A commit of the current client      With the flag 8, its version (varint); otherwise that of the previous
+//                                             commit plus 1. With the flag 16, its annotation (string). Then the keys
+//                                             and the values of its write list, as two strings
+//   1     A mutation of the current client's  The operand (string). The upper four bits of the tag are the mutation
+//         row, \xff/c/<client ID>             type
+//   2     A mutation of another system row    A key delta from the previous key of this kind, and then as kind 1
+//
+// Commits are whole and in version order, and their versionstamps are filled in. A commit without mutations has no
+// entry. System mutations take effect in their order, at the record's last version.
+//
+// The record that publishes an import has both a topology, in which the job's `publication_index` is the record's
+// index, and one commit. That commit clears the job's range, and has the job's name as its annotation. The imported
+// rows are not in the log, so a follower that keeps rows must not apply it as a deletion.
 #pragma once
 
 #include "protocol/sequences.h"

@@ -1,4 +1,30 @@
-// One record of the commit log. The same bytes are replicated and stored. See docs/log-format.md.
+// One record of the commit log. The same bytes are replicated and stored.
+//
+// Checksums are XXH3-64, and write_list.h defines strings.
+//
+//   Field                                       Encoding
+//   -----                                       --------
+//   Checksum of the rest                        8 bytes
+//   Format, which is the cluster version at     1 byte
+//   this record: 3
+//   Epoch, index, last version                  Varints
+//   History time: for how many ms leaders have  Varint
+//   served
+//   Commit time, in ms since 1970               Varint
+//   GC watermark, and the oldest pinned         Two varints
+//   version; 0 for none
+//   Topology                                    A string, which is empty unless the record changes the topology. It
+//                                               holds a zero byte and a TopologyDifference from the previous topology,
+//                                               or a whole Topology: in the first record, a base record, a recovery, a
+//                                               change of the cluster version, and formats 1 and 2
+//   Entries                                     To the end
+//
+// A stored record with a topology and a commit at version 0 is a base record. It replaces the whole log with an empty
+// one that continues after its position.
+//
+// Records of formats 1 and 2 (releases 0.1.0 and 0.2.0) stay readable. They have no commit time, client IDs or
+// annotations. Each of their entries is a version (varint) and a string of packed mutations. In format 1, `add` drops
+// the bytes of the value after the eighth, so a reader changes its type to 5, `truncating_add`.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,32 @@
 // The mutations of one commit, with the keys apart from the values. A client encodes them, and the leader copies both
-// parts into the log unchanged. See docs/wire-format.md.
+// parts into the log unchanged.
+//
+// Lists on the commit and read paths are `bytes` fields, so that they are forwarded and logged without being parsed
+// into objects.
+//
+//   Name                Encoding
+//   ----                --------
+//   String              A varint length, and that many bytes
+//   Key delta           How many leading bytes the key shares with the previous one (1 byte), and the rest as a string
+//   Packed mutation     Type (varint), key (string), operand (string)
+//   Packed read         Begin (string), end (string). An empty end means the single key begin
+//   Write list: keys    For each mutation, its type (1 byte) and a key delta; the first starts from the empty key. A
+//                       clear_range adds its end, as a delta from its begin
+//   Write list: values  The operand (string) of each mutation other than clear and clear_range. If there is none at
+//                       all, every value is empty
+//   ReadRequest.keys    Strings; at most 1,024, and at most 64 ranges beside them
+//   ReadReply.values    For each key, varint 0 if it is absent; otherwise varint (size + 1) and the value
+//   RangeReply.rows     For each row, its key (string) and value (string)
+//   records             One log record each
+//
+//   Mutation type                Operand
+//   -------------                -------
+//   0 set                        The value
+//   1 clear                      Empty
+//   2 clear_range                The exclusive end
+//   3 add, 6 set_max, 7 set_min  An 8-byte signed integer, which is combined with the first 8 bytes of the value
+//   4 set_versionstamped_key     The value. The last 4 bytes of the key are the offset at which the leader writes the
+//                                8-byte big-endian commit version
 #pragma once
 
 #include "protocol/key_encoding.h"

@@ -62,7 +62,7 @@ def encode_keys(*keys):
 
 
 def encode_commit(mutations=(), reads=(), kind=0, malformed_keys=b"", **fields):
-    """`mutations` are (type, key, operand), and `reads` are (begin, end). See docs/wire-format.md."""
+    """`mutations` are (type, key, operand), and `reads` are (begin, end). See commit_encoding.h."""
     keys, values = b"", b""
     for mutation_type, key, operand in mutations:
         keys += bytes([mutation_type]) + encode_keys(key) + encode_keys(operand) * (mutation_type == CLEAR_RANGE)

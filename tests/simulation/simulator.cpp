@@ -1,4 +1,4 @@
-// Runs a range of seeds in worker processes; see docs/simulation.md.
+// Runs a range of seeds in worker processes; see docs/testing.md.
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/time.h>

@@ -176,7 +176,7 @@ export class Session extends TransactionSource {
 
   /**
    * Returns the cached rows at one committed version, with the session's later acknowledged commits. It blocks only
-   * while the cache is behind, for at most `timeoutMs` (default: 1,000); see docs/client.md.
+   * while the cache is behind, for at most `timeoutMs` (default: 1,000); see docs/sessions.md.
    */
   getCachedSnapshot(options: TimeoutOptions = {}): CachedSnapshot {
     checkArgumentCount("getCachedSnapshot", arguments.length, 1);

@@ -400,7 +400,7 @@ class SessionBase(SourceBase):
     def get_cached_snapshot(self, timeout: float = 1.0) -> CachedSnapshot:
         """Returns the cached rows at one committed version, with the session's later acknowledged commits.
 
-        It is synchronous also in asyncio, and blocks only while the cache is behind; see docs/client.md.
+        It is synchronous also in asyncio, and blocks only while the cache is behind; see docs/sessions.md.
         """
         return CachedSnapshot(self._source.get_cached_snapshot(timeout))
 

@@ -1,4 +1,39 @@
-// Checks a history against the promises P1 to P5; see docs/chaos.md.
+// Checks a history against the promises P1 to P5; see docs/guarantees.md.
+//
+//   Promise                    Check
+//   -------                    -----
+//   P1 durability              Every read equals a serial replay of the acknowledged commits at its snapshot version.
+//                              That includes rejected and abandoned transactions, stale snapshots, and a final read of
+//                              all rows. Two change feeds yield exactly the commits of their ranges, with their
+//                              annotations, and commit times that never decrease.
+//   P2 strict serializability  No read of a committed transaction was overwritten before its commit version; ranges
+//                              include their gaps. Versions follow real time, also for read-only transactions,
+//                              snapshot() and application errors from run. The reads of a cached call hold at its
+//                              commit, also if it only reads or throws. A cached snapshot shows its version and its
+//                              session's later commits. A watch yields a version at which the value differs.
+//   P3 fencing                 The log replicas report the same committed record at each index, and epochs never
+//                              decrease along the log.
+//   P4 exactly once            Commits, resends and get_outcome agree on one outcome for each client ID and sequence. A
+//                              rejected commit is never visible. Every unknown outcome is resolved, and none is
+//                              discarded before its acknowledgement. A fenced session commits nothing, only a newer
+//                              session fences, and a session's commits take effect in order. The calls of a cached
+//                              session take effect at most once and in call order, and return no result after a fence.
+//   P5 availability            Within every 10 s, some write is both sent and acknowledged. The reads of an open
+//                              snapshot never fail. Neither do stale snapshots and those at an explicit version, and
+//                              some complete within each outage of 2 s or more. The downtime of restart-all is
+//                              excluded.
+//
+// A `conflict` that a commit returns must name a commit that overwrote one of its reads. That is not checked for resent
+// commits, or for attempts that `run` repeats.
+//
+// A write commit must not fail with `transaction_too_old` if its snapshot is under 5 s old, and the observed logs show
+// one leader from before the snapshot until after the rejection. That has the same exceptions, and is not checked in
+// cached sessions or with `--node-arg`. If the nodes' `--conflict-retention` or `--conflict-memory-mib` covers less
+// than 5 s, give `chaos check` that time as `--min-conflict-history`.
+//
+// The report lists each `restart-all` and `--downtime` under `excluded_from_p5`. Such an interval counts as no outage,
+// and a snapshot that overlaps it is not checked. For 10 s after it, a snapshot may wait until commits resume, but may
+// not fail.
 #pragma once
 
 #include <array>

@@ -4,7 +4,7 @@
 
 namespace tillerkv::cli {
 
-// The process behind `start_cluster` of the clients' testing modules; see `test-cluster` in docs/cli.md.
+// The process behind `start_cluster` of the clients' testing modules; see `tillerkv test-cluster --help`.
 Result<ExitCode> run_test_cluster();
 
 }  // namespace tillerkv::cli

@@ -1,4 +1,4 @@
-// How `changes` and `history` print a commit. See docs/cli.md.
+// How `changes` and `history` print a commit. See docs/change-feed.md.
 #pragma once
 
 #include "cli/support/output.h"

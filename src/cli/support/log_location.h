@@ -1,3 +1,5 @@
+// `log-location` in the data directory holds the line `1` (its format version), then the path of the log directory,
+// relative if it is inside the data directory. The server writes it after it has opened the log.
 #pragma once
 
 #include <filesystem>
@@ -8,7 +10,7 @@
 namespace tillerkv::cli {
 
 // The file in a table server's data directory that names its log directory. It distinguishes a replaced log disk, which
-// is empty at the same path, from a changed --log-dir, which abandons the log. See docs/log-format.md.
+// is empty at the same path, from a changed --log-dir, which abandons the log.
 class LogLocation {
  public:
   LogLocation(const std::string& data_directory, const std::string& log_directory);

@@ -1,3 +1,13 @@
+// A commit is pending until the session handles its reply or discards it. A cached read names a version at which it was
+// true (I13):
+//
+//   R1    A cached range holds the committed rows of one version, which its reads name.
+//   R2    The session's pending writes overlay all rows, and its committed writes older rows. A read of the overlay
+//         names that commit.
+//   R3    A read waits for a pending add or versionstamped write to its keys, which could hide another client's write.
+//   R4    After a rejection, a range that is behind the reply's version is read from the servers, without a reload
+//         (I15).
+//   R5    A cached snapshot has all ranges at one version, plus the commits that could have run directly after it.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,3 +1,19 @@
+// An attempt whose reads name over 256 versions and sequences runs again from the servers. A pipelined commit takes
+// effect only if its predecessor has (I14):
+//
+//   C1    One function runs at a time, oldest call first, while fewer than pipeline_depth commits are pending.
+//   C2    Each attempt commits under the next sequence. One that only reads, or fails, commits its reads alone.
+//   C3    Replies are handled oldest first. A refused commit is resent unchanged, except that out_of_space fails one
+//         that was never forwarded.
+//   C4    A rejection discards that commit and all later ones. Their calls run again in order.
+//   C5    A rejected attempt without writes is repeated from the servers, at the reply's version.
+//   C6    outcome_discarded fails its call, but later commits stay pending.
+//   C7    A begin transaction reads from the servers, and has one attempt. Caller-owned sequences are refused.
+//   C8    After a conflict that delays later calls, they briefly share one reservation.
+//   T1    At its timeout or cancellation, a call with pending writes fails with unknown_outcome, and any other with a
+//         retryable error.
+//   T2    A call that has returned never runs again, but its commit stays pending.
+//   T3    After a fence, every call without a pending commit fails with session_fenced.
 #pragma once
 
 #include <list>
@@ -10,8 +26,8 @@
 
 namespace tillerkv::client {
 
-// Runs the calls of a cached session in order, and pipelines their commits (I14). See docs/session-protocol.md, whose
-// rules the comments name. Use it only on the loop; the session's registry entry owns it.
+// Runs the calls of a cached session in order, and pipelines their commits (I14). Comments name the rules below.
+// Use it only on the loop; the session's registry entry owns it.
 //
 // An input changes the state and calls `advance`, which alone continues callers' code, one step at a time. That code
 // may therefore call any method.

@@ -1,4 +1,56 @@
 // The system rows of one client ID: its session, and the outcomes that it has not acknowledged.
+//
+// The client rows have format version 2. The leader writes them through the log, and backups include them. A client ID
+// has two ranges of sequences. Their base is 0 for the caller's and 2^63 for those that sessions assign. Numbers are
+// varints unless stated.
+//
+//   Key                                         Value
+//   ---                                         -----
+//   \xff/c/, then the client ID                 Format version; flags; with flag 1, the session fields and an outcome
+//                                               set; with flag 2, the caller's outcome set; with flag 4, the ID of the
+//                                               owner lease or 0, and the version of the last change of owner. Flag 8
+//                                               marks a released session, and 16 a deleted client
+//   \xff/c/\xff\xffdeleted/                     A client row whose session token is the 8-byte key of the tombstones
+//   The same, then the first 16 bytes of a      The tombstone: the row of that deleted client. It counts only while the
+//   client ID's HMAC-SHA256                     ID has no row of its own
+//   \xff/o/, the client ID as a string, then a  Format version and one outcome, relative to the base, generation 0 and
+//   sequence as 8 big-endian bytes              version 0. The row covers the sequences from the outcome's through the
+//                                               key's; it covers several only with the code outcome_discarded
+//   \xff/g/, then the client ID                 Format version 1, the newest generation, and the ID of its owner lease
+//                                               if it has one
+//   \xff/l/tl, then a lease ID as 8 big-endian  An OwnerLeaseRow message. It is removed once the lease has ended and
+//   bytes                                       owns no client ID
+//   \xff/l/tc, then a lease ID                  The number of client IDs that the lease owns, as 8 little-endian bytes;
+//                                               absent for 0
+//   \xff/l/th                                   The OwnerLeaseHead message
+//   \xff/l/e, then an event number as 8         The OwnerLeaseRow after an opening or an end. The newest 65,536 are
+//   big-endian bytes                            kept
+//   \xff/l/s, a lease ID, the low 16 bits of    The generation of the session that the lease owns
+//   the client ID's XXH3 (big-endian), then
+//   the client ID
+//
+// Any client may read and watch the rows under `\xff/g/` and `\xff/l/`. With an unknown format version, the client's
+// requests get `corruption`.
+//
+//   Part         Fields
+//   ----         ------
+//   Session      Generation; token, 8 bytes; first sequence minus the base; highest recorded sequence minus the first
+//   Outcome set  Twice the outcome count, plus 1 if the extension follows the watermark; the watermark, through which
+//                all sequences are discarded, minus the base; the extension; the highest committed sequence or the
+//                base, as a zigzag difference from the end of the last run or the watermark; the outcomes, ascending
+//   Extension    The highest key of an \xff/o/ row, and of one that holds a run, each minus the base; the count of
+//                discarded runs, up to 4; for each, its distance from the previous run or the watermark, and its length
+//                minus 1
+//   Outcome      Its sequence minus the previous one or the watermark; the error code of include/tillerkv/error.h or 0,
+//                plus 64 if a generation follows, which otherwise is that of the previous outcome or the row; for a
+//                commit or a conflict, the version as a zigzag difference from the previous one; for a conflict, a
+//                32-bit hash of the read range; unless aborted or discarded, the XXH3-64 of the packed mutations, 8
+//                bytes
+//
+// A row of version 1 is read into the caller's range, and is rewritten as version 2 at its next change. Its fields are:
+// format version, generation, token, first sequence, watermark, first and last of one discarded run, last decided
+// sequence, last committed sequence, highest `\xff/o/` key, and up to 4 outcomes. Each outcome, also in an `\xff/o/`
+// row, is its sequence, error code, version and 8-byte hash.
 #pragma once
 
 #include <algorithm>

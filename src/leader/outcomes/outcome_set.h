@@ -13,7 +13,7 @@
 
 namespace tillerkv {
 
-// The version of the client rows and overflow rows that are written. Version 1 is still read. See docs/row-format.md.
+// The version of the client rows and overflow rows that are written. Version 1 is still read. See client_record.h.
 inline constexpr std::uint64_t kClientRowFormatVersion = 2;
 // Of a session's automatic sequences. A pipelined commit also keeps those of the last kMaxPipelineDepth sequences.
 inline constexpr std::size_t kMaxInlineOutcomes = 16;

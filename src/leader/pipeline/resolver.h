@@ -1,3 +1,14 @@
+// A session's commits take effect in sequence order (I12). Comments refer to these rules:
+//
+//   Rule  The leader's steps
+//   ----  ------------------
+//   L1    A stored outcome is returned, unless a newer generation decided it, which gives session_fenced.
+//   L2    An older generation, or a session whose owner lease has ended or released it, gets session_fenced. That is
+//         not stored.
+//   L3    A commit is aborted if it is outside the ID's session, an older session numbered it, or a later one has
+//         committed. A pipelined commit must directly follow the last committed sequence.
+//   L4    Each group of reads is checked against the version, or the own committed sequence, that it names.
+//   L5    The request's acknowledgements are applied, and the outcome is stored.
 #pragma once
 
 #include <algorithm>

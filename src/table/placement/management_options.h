@@ -6,7 +6,7 @@
 
 namespace tillerkv {
 
-// See docs/sharding.md.
+// See journal/shard-placement.md.
 struct ManagementOptions {
   // The period of trimming and planning. Each period appends at most one topology.
   Duration planning_interval = 250ms;

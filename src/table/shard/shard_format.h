@@ -1,5 +1,20 @@
 // What a shard replica stores beside the rows. The position is the store's metadata, which every write replaces.
 // The topology and the lists of ranges can be large and change rarely, so each is a row beyond the key space.
+//
+// The shard's metadata is seven varints: format version; version, epoch and index of the last applied record; its
+// history time in ms; the number of ranges copied from other replicas; and the GC watermark, which releases before
+// 0.3.0 omit. Four rows are local to the server:
+//
+//   Key                  Value
+//   ---                  -----
+//   \xff\xff/topology    The Topology message at that record
+//   \xff\xff/available   For each range that the server holds: string begin, string end, varint lowest readable
+//                        version, varint number of its newest copied chunk
+//   \xff\xff/past        The ranges that are readable below their lowest readable version. A varint version below which
+//                        no range may be copied; then for each interval of versions: varint first, varint end, and a
+//                        string with ranges in the format of available. If the row is absent, there are none, and the
+//                        first varint is the applied version
+//   \xff\xff/distrusted  The ranges that a repair must rewrite, in the format of available. It may be absent
 #pragma once
 
 #include <string>

@@ -1,5 +1,15 @@
-// The content of a segment file; see docs/log-format.md. One append writes one frame of whole blocks.
+// The content of a segment file. One append writes one frame of whole blocks.
 // Every block starts with a header, so that the bytes of a record are never interpreted as a header.
+//
+// A block has 4,096 bytes: a little-endian BlockHeader, and the payload.
+//
+// The payloads of a frame, concatenated, hold each record as a 4-byte length and its bytes. A zero length and the
+// replica's commit point (version, epoch and index, 8 bytes each) may follow; the rest is zeros. Because every block
+// starts with a header, no user value can be taken for one. Blocks from an earlier use of the file have a lower
+// generation.
+//
+// A frame whose first index is not above the last stored one replaces the records from that index on. A frame that
+// leaves a gap replaces all records.
 #pragma once
 
 #include <optional>

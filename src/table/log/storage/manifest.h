@@ -1,4 +1,19 @@
-// The list of segments and the state blob, stored as two identical copies; see docs/log-format.md.
+// The list of segments and the state blob, stored as two identical copies.
+//
+// Each copy is preallocated to 1,088 KiB, so that it can be written on a full disk. It holds a checksum of the body (8
+// bytes), the body's length (varint) and the body. The body is a sequence of varints:
+//
+//   Field             Meaning
+//   -----             -------
+//   cluster version   At least that of every record; versions 1 to 3 have the same layout. A release that does not
+//                     support it refuses the directory
+//   generation        Increases with every write of the manifest
+//   write count       Successful appends and state saves so far
+//   flags             1: damage, set by recovery and cleared by the next state save. 2: a tail generation follows
+//   segment count
+//   for each segment  File number; first generation; end block of the durable frames; allocated blocks; fault flag
+//   state             Length, then the proto::LogState
+//   tail generation   Only during a provisional truncation: the generation of the frames after the last end block
 #pragma once
 
 #include <array>

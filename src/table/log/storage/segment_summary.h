@@ -1,5 +1,20 @@
 // A summary lists the records of a closed segment without their entries, so that recovery need not read the segment.
-// It is only a cache: recovery scans a segment whose summary is absent or invalid. See docs/log-format.md.
+// It is only a cache: recovery scans a segment whose summary is absent or invalid.
+//
+// A segment gets a summary once all its records are committed and 128 MiB of newer records follow it. A restart reads
+// the summary, about 45 bytes for each record, instead of the segment. A summary is named after the segment's first
+// generation. It holds a checksum of the rest (8 bytes), then:
+//
+//   Field                                       Encoding
+//   -----                                       --------
+//   Format version: 1                           Varint
+//   The checksum in the segment's last block    Varint
+//   The highest commit point in the segment:    Varints
+//   version, epoch and index
+//   For each record: its offset in the          Two varints and a string
+//   payloads, its size, and the record without
+//   its entries, or whole if it changes the
+//   topology
 #pragma once
 
 #include <optional>

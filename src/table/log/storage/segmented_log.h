@@ -1,3 +1,50 @@
+// A log replica keeps these files in one directory. manifest.h, frame_format.h and segment_summary.h have their
+// layouts.
+//
+//   File                      Content
+//   ----                      -------
+//   manifest-0, manifest-1    Two copies of the manifest, which lists the segments and holds the replica's state
+//   segment-<number>          Records if the manifest lists the file; otherwise a spare
+//   summary-<generation>      The summary of an old segment. It can be deleted
+//   damaged-segment-<number>  A segment that recovery discarded after it found damage. At most 8 are kept; they can be
+//                             deleted
+//   manifest.tmp              A manifest copy that is being created
+//
+// Recovery reads the newer valid manifest, each listed segment up to its end block or else its summary, and then the
+// frames of the manifest's own generation that follow in the last segment.
+//
+//   Finding                                     Result
+//   -------                                     ------
+//   The last frame is incomplete, and no block  Torn write: the frame is discarded
+//   of a later frame exists
+//   One manifest copy is invalid or missing     It is rewritten from the other
+//   An invalid frame before an end block, or    Damage
+//   before a block of a later frame
+//   A listed segment is missing or truncated    Damage
+//   A block is unreadable in five attempts,     It counts as invalid, and as damage if it may be part of the last
+//   and the first such block in 20 more,        frame. Its file is not reused
+//   between which every read of another block,
+//   if there is one, succeeds
+//   Over 64 blocks of a file are unreadable,    An I/O error; the server does not start
+//   or those further reads have another result
+//   No valid manifest in a directory that has   Damage; an I/O error if a copy has an unreadable block
+//   log files
+//
+// After damage the replica keeps the valid prefix, and is repaired from its peers before it counts in a quorum again.
+//
+// Corruption of the very last frame looks like a torn write. It lowers the write count, and a restarted replica is
+// unverified until its restart marker or its peers show that it lost nothing.
+//
+// Recovery assumes that an interrupted write leaves each sector with its old or its new content.
+//
+// An unreadable block may recover. If the damaged segment has one, the manifest keeps its segments and write count
+// until the replica is verified, by a leader or by `tillerkv trust`. Until then the replica reports lost state, trims
+// nothing on its disk, and writes the leader's records to new segments, which the manifest does not list. The disk
+// needs space for both.
+//
+// After a failed write or sync, the segment is marked as faulty in the manifest, with an end block that excludes the
+// failed frame. It is never written or reused again, and the next append starts another segment. No append succeeds
+// until such a manifest is durable, so a failed frame that reaches the disk later cannot supersede a successful one.
 #pragma once
 
 #include <atomic>

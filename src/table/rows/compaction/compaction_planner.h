@@ -1,5 +1,5 @@
 // Chooses which sorted runs of the row database to compact, and divides a compaction into steps of bounded size.
-// See docs/row-format.md. The functions do no I/O.
+// The functions do no I/O.
 #pragma once
 
 #include <rocksdb/metadata.h>

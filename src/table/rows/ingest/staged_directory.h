@@ -8,7 +8,7 @@
 
 namespace tillerkv {
 
-// The staged files as RocksDB tables in one directory; see docs/row-format.md.
+// The staged files as RocksDB tables in one directory; see rows_directory.h.
 class StagedDirectory final : public StagedFiles {
  public:
   // `rows_options` and `budget` must outlive it. Each open of the store must delete the unknown content of

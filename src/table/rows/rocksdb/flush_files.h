@@ -1,4 +1,29 @@
-// The two files of a flushed write buffer, and staged files; see docs/row-format.md.
+// The two files of a flushed write buffer, and staged files.
+//
+// Row entries:
+//
+//   Key            Value
+//   ---            -----
+//   The row's key  varint version, then the row's value. An ingested row has version 0. A cleared key or range is a
+//                  RocksDB deletion. A delta is a merge operand (tillerkv.Add.1): varint version, then the sum as 8
+//                  little-endian bytes
+//   ff ff ff       The state record: varints format version, generation, highest version, estimated deleted bytes,
+//                  number of ingestions and their highest version, then the shard's metadata
+//
+// Version entries hold overwritten versions, tombstones and deltas. They are ordered by key, then by descending version
+// (comparator `tillerkv.VersionGroup.1`):
+//
+//   Key                                         Value
+//   ---                                         -----
+//   The row's key, then the group's oldest      About 2 KiB of pairs (varint version, optional value), newest first. A
+//   version as 8 little-endian bytes            delta has, in place of the value: varint 2^27, varint distance to the
+//                                               version of its first add, and the sum of the adds since then as 8
+//                                               little-endian bytes
+//   ff ff ff, then 8 zero bytes                 Disjoint cleared ranges: string begin, string end, varint version of
+//                                               the first clear_range
+//
+// Version 3 lacks ingestions and their two fields, and version 2 also deltas. The next flush makes either version 4. A
+// store with another format version is refused with `invalid_argument` and left in place.
 #pragma once
 
 #include <rocksdb/sst_file_reader.h>

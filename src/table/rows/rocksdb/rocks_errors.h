@@ -1,4 +1,20 @@
-// Classifies the errors of RocksDB and of file operations; see "Errors" in docs/row-format.md.
+// Classifies the errors of RocksDB and of file operations.
+//
+//   Failure                             Class             Reaction
+//   -------                             -----             --------
+//   ENOSPC, including exhausted         out_of_space      See disk_budget.h
+//   inodes; EDQUOT; EFBIG
+//   A wrong checksum, a missing file,   corruption        See damage_repairer.h
+//   a damaged inode, a manifest that
+//   ends before SEQUENCE or an
+//   unreadable sector that fails
+//   twice, while a new file can be
+//   written and read
+//   The same in history/ only                             Other replicas serve the read. Unless only a system call
+//                                                         failed, the GC watermark rises to the highest flushed version
+//   A newer format of the state         invalid_argument  The store is refused and left in place
+//   record, a table or the manifest
+//   Any other                           io_error          The server reopens the store and applies the log again
 #pragma once
 
 #include <rocksdb/status.h>

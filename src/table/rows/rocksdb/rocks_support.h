@@ -1,4 +1,4 @@
-// RocksDB's settings, and the encoding of single-version rows; see docs/row-format.md.
+// RocksDB's settings, and the encoding of single-version rows.
 #pragma once
 
 #include <rocksdb/db.h>

@@ -1,3 +1,45 @@
+// The files of a row store, in format version 4. flush_files.h describes the entries of the tables.
+//
+// A varint is unsigned LEB128. A string is a varint length and the bytes. An optional value is varint 0 for a
+// tombstone, otherwise varint (length + 1) and the bytes. All files are uncompressed RocksDB block-based tables of
+// `format_version` 5 with XXH3 block checksums. A generation counts the flushes that contained rows.
+//
+//   Path                                        Content
+//   ----                                        -------
+//   newest/                                     Row entries, in bytewise key order
+//   newest/SEQUENCE                             Little-endian 64-bit integers: format version 1, RocksDB's sequence
+//                                               number after a durable flush, its complement, and optionally the
+//                                               XXH3-64 of that flush's state record. Synced before that flush counts
+//                                               as durable. Replaced if absent or damaged, or if it is unreadable and
+//                                               the manifest equals its mirror or lacks the flush of no table
+//   newest/MIRROR-<number>                      A copy of RocksDB's MANIFEST-<number>, written and synced with it
+//   newest/TAIL-<table                          Two little-endian 64-bit integers, format version 1 and the XXH3-64 of
+//   number>-<size>-<sequence number>            the rest; then the table's last bytes. Not synced, and ignored if
+//                                               damaged. An empty file with the suffix .restored makes each open verify
+//                                               the table
+//   newest/UNLISTED-<table number>              A table outside the manifest that was newer than a missing one. Never
+//                                               read; kept until the store is rebuilt
+//   damaged/                                    An earlier newest/, during a rebuild. It is named restored/ from the
+//                                               decision to return to it until the store reopens
+//   damaged/RECORDS-<index>                     Consecutive log records through that index, each as a string. Synced at
+//                                               8 MiB or after 30 s
+//   suspended/                                  An unfinished rebuild that has no source
+//   staged/<name>.staged                        Row entries, and a range tombstone from the first key to the last
+//   cached-ranges                               The XXH3-64 of the rest; then alternating begin and end keys, each as
+//                                               the varint length of the prefix that it shares with the previous key,
+//                                               and a string. Not synced, and ignored if damaged
+//   reserve/<number>                            1 MiB of allocated space each, without content
+//   history/<generation>-<highest               newest/ after that generation
+//   version>.checkpoint/
+//   history/<generation>-<lowest version>.rows  Row entries of one flush; a hard link to the ingested file
+//   history/<generation>-<lowest                Version entries of one flush
+//   version>.versions
+//   history/<generation>-<lowest                Replaces the .versions file of a flush with ingestions. It holds that
+//   version>.ingested/                          file as versions, links <index>.staged, and LIST: the XXH3-64 of the
+//                                               rest, then for each ingestion its varint version, its ranges and the
+//                                               ranges of its files. Each list is a varint count and pairs of strings
+//
+// An empty file `owner-NAME@CLUSTER_NAME` beside the directories keeps a server from starting on another server's rows.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -10,7 +52,7 @@
 
 namespace tillerkv {
 
-// The layout and the disk space of a row store's directory; see docs/row-format.md. Const methods are thread-safe.
+// The layout and the disk space of a row store's directory. Const methods are thread-safe.
 class RowsDirectory {
  public:
   explicit RowsDirectory(std::filesystem::path path) : path_(std::move(path)) {}

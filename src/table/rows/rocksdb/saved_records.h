@@ -1,4 +1,4 @@
-// The files in the directory of an erased database that hold the log after it; see docs/row-format.md.
+// The files in the directory of an erased database that hold the log after it; see rows_directory.h.
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // The store cannot open without the state record and the owner's rows, which are the last entries of their tables. So
-// each such table has a copy of its tail: those entries, its filter, index and other metadata. See docs/row-format.md.
+// each such table has a copy of its tail: those entries, its filter, index and other metadata. See rows_directory.h.
 #pragma once
 
 #include <set>

@@ -1,3 +1,30 @@
+// A read, a compaction or a scrub can find a failed checksum. The server keeps serving its other rows, and repairs the
+// block in four steps.
+//
+// 1. It scans the file for the readable keys on both sides of the block.
+// 2. It checks that other replicas can read all rows between them, and have found no damage there. Until then it
+//    changes nothing, and `status` shows `corruption`.
+// 3. It durably stops serving that range, overwrites the block with an empty one, and reopens its store, which empties
+//    its caches.
+// 4. It compares the range with another replica, copies what differs, and rewrites the range.
+//
+// Damage without a key range, such as a missing file, needs a rebuild of the whole store:
+//
+//   Step                                        Condition
+//   ----                                        ---------
+//   Rename newest/ to damaged/, and rebuild     Each of the server's shards has another replica that is durable,
+//   from the log and the other replicas         current and reports no damage, or has been on this server since the
+//                                               first record of an untrimmed log. Replicas of one shard that can serve
+//                                               reads take turns: each publishes a claim in its status, and then
+//                                               requests the statuses of the others. One whose files could not be
+//                                               opened again also needs two other durable replicas of each shard that
+//                                               the log cannot rebuild
+//   Rename newest/ to suspended/, and damaged/  The rebuild has not advanced for 10 s, a shard has no intact replica,
+//   back                                        damaged/ opens, and the log or its saved records cover all later
+//                                               commits. The store reports corruption until the first step applies
+//                                               again, which resumes the rebuild
+//   Delete damaged/                             The rebuilt rows are durable. If the disk is nearly full, already when
+//                                               each shard has two other durable replicas, one without damage
 #pragma once
 
 #include "table/shard/repair/range_copier.h"

@@ -12,7 +12,7 @@ inline constexpr std::string_view kCopyFilePrefix = "copy-";
 
 // Makes a prefix of one missing range available. It obtains the rows at a base version, then the changes through the
 // applied version, and adds the log records that were applied meanwhile. Where the store holds outdated rows, it
-// compares digests and obtains only the rows that differ. Runs on the apply loop; see docs/repair.md.
+// compares digests and obtains only the rows that differ. Runs on the apply loop.
 class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
  public:
   struct Context {
