@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
                                  add_trust_command,
                                  add_shards_command,
                                  add_scrub_command,
+                                 add_purge_command,
                                  add_maintenance_command,
                                  add_drain_command,
                                  add_replace_log_command,

@@ -263,6 +263,14 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     return {};
   }
 
+  // raise_gc_watermark has discarded the values, except from the durable state.
+  Result<void> purge_rows(const KeyRange& /*range*/, Version version) override {
+    CHECK_LE(version, get_gc_watermark());
+    if (durable_state_.other_state) return make_error(ErrorCode::unavailable, "the erased rows are kept");
+    RETURN_IF_ERROR(raise_gc_watermark(version));
+    return flush_writes();
+  }
+
   std::uint64_t estimate_size(const KeyRange& range) override {
     const std::lock_guard lock(mutex_);
     std::uint64_t size = 0;

@@ -16,6 +16,7 @@ void add_status_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_shards_command(CLI::App& app);
 void add_scrub_command(CLI::App& app);
+void add_purge_command(CLI::App& app);
 void add_maintenance_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_replace_log_command(CLI::App& app);

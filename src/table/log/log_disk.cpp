@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/conversions.h"
 
 namespace tillerkv {
 namespace {
@@ -59,6 +60,21 @@ void LogDisk::read_records(std::uint64_t first_index, std::size_t max_bytes, Rea
     loop_.post([records = storage_->read_records(first_index, max_bytes), callback = std::move(callback)]() mutable {
       callback(std::move(records));
     });
+  });
+}
+
+void LogDisk::retire_segments(ResultCallback callback) {
+  writer_loop_.post([this, callback = std::move(callback)]() mutable {
+    loop_.post(std::bind_front(std::move(callback), storage_->retire_segments()));
+  });
+}
+
+void LogDisk::remove_retired_segments(ResultCallback callback) {
+  writer_loop_.post([this, callback = std::move(callback)]() mutable {
+    // A trim before retire_segments has kept the last segment.
+    Result<void> result = storage_->trim_records(decode_point(saved_state_.base().point()).index);
+    if (result) result = storage_->remove_retired_segments();
+    loop_.post(std::bind_front(std::move(callback), std::move(result)));
   });
 }
 

@@ -20,6 +20,7 @@ namespace tillerkv {
 // until it succeeds; nothing after it completes meanwhile, except for a trim.
 class LogDisk {
  public:
+  using ResultCallback = std::move_only_function<void(const Result<void>&)>;
   using ReadCallback = std::move_only_function<void(Result<std::vector<LogRecordPtr>>)>;
 
   // All methods and callbacks run on `loop`. The marker is maintained from the start if `is_verified`.
@@ -37,6 +38,9 @@ class LogDisk {
   // writes, which may be waiting for that space.
   void trim_records(proto::LogBase base);
   void read_records(std::uint64_t first_index, std::size_t max_bytes, ReadCallback callback);
+  // These call the methods of LogStorage once, and may precede the pending writes.
+  void retire_segments(ResultCallback callback);
+  void remove_retired_segments(ResultCallback callback);
 
   // Why the oldest pending write failed.
   const std::optional<Error>& get_error() const { return error_; }

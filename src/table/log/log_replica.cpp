@@ -133,6 +133,8 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
         trim_index_ = std::max(trim_index_, std::min(message.trim_request().index(), commit_index_));
       }
       return {};
+    case proto::Message::kPurgeRequest:
+      return handle_purge(id, message.purge_request());
     case proto::Message::kHealthRequest:
       channel.send_message(health_.create_reply(message.health_request(), loop_.get_time()));
       return {};
@@ -522,8 +524,11 @@ void LogReplica::trim_log() {
   const std::uint64_t retention_bytes = loop_.get_time() >= retention_start_time_ ? retention_bytes_ : 0;
   const std::uint64_t max_bytes = retention_bytes + std::min(retention_bytes / 2, kMaxTrimStepBytes);
   if (index_.find_tail_start(index_.get_last().index, max_bytes) == index_.get_base().index) return;
-  const std::uint64_t index = std::min(
-      {trim_index_, commit_index_, max_index, index_.find_tail_start(index_.get_last().index, retention_bytes)});
+  trim_through(std::min(
+      {trim_index_, commit_index_, max_index, index_.find_tail_start(index_.get_last().index, retention_bytes)}));
+}
+
+void LogReplica::trim_through(std::uint64_t index) {
   if (index <= index_.get_base().index) return;
   count_probe("log_trimmed");
   *state_.mutable_base() = index_.describe_base(index);

@@ -65,6 +65,12 @@ class LogReplica {
   proto::Message create_append_reply(std::uint64_t epoch) const;
   void handle_fetch(ChannelId id, const proto::FetchRequest& request);
   void trim_log();
+  void trim_through(std::uint64_t index);
+
+  // Defined in log_replica_purge.cpp.
+  Result<void> handle_purge(ChannelId id, const proto::PurgeRequest& request);
+  Result<void> adopt_base_as_former_member(const proto::LogBase& base);
+  void advance_purge(ChannelId id, const proto::PurgeRequest& request, const CommitPoint& durable_point);
 
   Result<void> handle_initialize(ChannelId id, const proto::Topology& topology);
   void handle_trust(ChannelId id);
@@ -112,6 +118,9 @@ class LogReplica {
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
   ReplicationLag lag_;
   HealthCache health_;
+  // Only retired segments hold the commits through retired_version_, and they hold no record after retired_point_.
+  Version retired_version_{};
+  CommitPoint retired_point_;
 
   LogDisk disk_;
   ChannelServer channels_;

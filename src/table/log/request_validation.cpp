@@ -14,7 +14,7 @@ constexpr std::uint64_t kMaxVersion = (std::uint64_t{1} << 63) - 1;
 
 bool is_admin_message(const proto::Message& message) {
   return message.has_initialize_request() || message.has_trust_request() || message.has_follow_request() ||
-         message.has_follow_progress() || message.has_health_request() ||
+         message.has_follow_progress() || message.has_health_request() || message.has_purge_request() ||
          (message.has_vote_request() && message.vote_request().phase() == proto::VoteRequest::STATUS);
 }
 
@@ -35,6 +35,8 @@ Result<void> validate_log_request(const proto::Message& message, const Channel& 
                       quote_key(cluster_id));
   }
   if (message.has_append_request()) return validate_epoch(message.append_request().epoch(), promised_epoch);
+  if (message.has_purge_request())
+    return validate_epoch(message.purge_request().base().point().epoch(), promised_epoch);
   if (message.has_vote_request()) return validate_epoch(message.vote_request().epoch(), promised_epoch);
   return {};
 }

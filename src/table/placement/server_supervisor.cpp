@@ -271,12 +271,12 @@ std::optional<Error> ServerSupervisor::find_write_error() const {
   return std::nullopt;
 }
 
-// Rows that were deleted to relieve full disks take space until their history has expired. A move
+// Rows that were deleted to relieve full disks, or are being purged, stay until their history has expired. A move
 // needs the full history on another replica to start, and on its target to end. A pin needs a record that holds it.
 bool ServerSupervisor::needs_history_time() const {
   const auto has_old_history = [this](const auto& entry) {
     const proto::ShardStatus* const status = entry.second.get_status();
-    return status != nullptr && status->gc_watermark() < full_disk_version_;
+    return status != nullptr && (status->gc_watermark() < full_disk_version_ || status->is_purging());
   };
   const auto has_recent_copy = [](const auto& entry) {
     const auto status = entry.second.create_view().status;

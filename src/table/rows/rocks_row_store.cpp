@@ -17,6 +17,7 @@
 #include "table/rows/rocksdb/damaged_blocks.h"
 #include "table/rows/rocksdb/row_database.h"
 #include "table/rows/rocksdb/saved_records.h"
+#include "table/rows/row_purger.h"
 
 namespace tillerkv {
 namespace {
@@ -221,6 +222,16 @@ class RocksRowStore final : public RowStore {
 
   Result<void> remove_damage(const FileDamage& damage) override {
     return empty_damaged_blocks(database_.get_tables(), damage);
+  }
+
+  Result<void> purge_rows(const KeyRange& range, Version version) override {
+    if (const std::optional<Error> damage = get_damage()) return std::unexpected(*damage);
+    if (directory_.has_erased_database()) {
+      return make_error(ErrorCode::unavailable, "the damaged rows are kept until their rebuild has ended");
+    }
+    if (std::optional<Result<void>> status = purger_.find_status(range, version)) return std::move(*status);
+    RETURN_IF_ERROR(flush_writes());
+    return purger_.add_purge(range, version);
   }
 
   std::uint64_t estimate_size(const KeyRange& range) override {
@@ -619,6 +630,7 @@ class RocksRowStore final : public RowStore {
     RETURN_IF_ERROR(maintain_history());
     if (are_erased_rows_released_) RETURN_IF_ERROR(directory_.delete_erased_database());
     load_erased_metadata();
+    purger_.advance_purges(*get_view()->flushed, retired_states_);
     damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) { return probe_tables(request); });
     measure_disk(history_usage_);
     return {};
@@ -814,6 +826,7 @@ class RocksRowStore final : public RowStore {
   RowsDirectory& directory_ = database_.get_directory();
   DiskBudget& budget_ = database_.get_budget();
   DamageDetector& damage_detector_ = database_.get_damage_detector();
+  RowPurger purger_{database_};
   // These three are used only by the background thread.
   std::optional<CachePreloader> preloader_;
   std::optional<Instant> flush_retry_time_;

@@ -131,6 +131,11 @@ class RowStore {
   // arbitrary rows at every version before that.
   virtual Result<void> remove_damage(const FileDamage& damage) = 0;
 
+  // Starts or continues to remove from all files the values in `range` that were cleared or overwritten at or before
+  // `version`. Returns `unavailable`, with the remaining step, until that is complete. The first call flushes.
+  // Requires: those writes have completed, and the GC watermark has reached `version`.
+  virtual Result<void> purge_rows(const KeyRange& range, Version version) = 0;
+
   // Cheap approximations, which may omit unflushed writes. The split key is strictly inside `range`, or empty.
   virtual std::uint64_t estimate_size(const KeyRange& range) = 0;
   virtual std::string find_split_key(const KeyRange& range) = 0;

@@ -28,6 +28,8 @@ class LogApplier {
 
   void add_commit_hint(const CommitPoint& point);
   void handle_store_error(std::uint64_t store_generation, const Error& error);
+  // The loop for calls that wait for a flush. Thread-safe.
+  EventLoop& get_flush_loop() const { return flush_loop_; }
   Scrubber& get_scrubber() { return scrubber_; }
 
  private:

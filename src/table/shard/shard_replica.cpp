@@ -4,6 +4,7 @@
 #include "table/import/staging_server.h"
 #include "table/shard/log_applier.h"
 #include "table/shard/repair/copy_source.h"
+#include "table/shard/shard_purge.h"
 #include "table/shard/shard_reader.h"
 #include "table/shard/store_monitor.h"
 #include "table/shard/watch_notifier.h"
@@ -29,12 +30,13 @@ class ShardReplica::Implementation {
             watches_, std::move(handle_notice)),
         monitor_(host.create_loop("shard-monitor"), state_, identity_.name),
         staging_(host, state_, identity_),
-        source_(host, host.create_loop("shard-source"), state_, identity_,
-                {.handle_store_error = std::bind_front(&Implementation::post_error, this),
-                 .start_scrub = std::bind_front(&Implementation::post_scrub, this),
-                 .cancel_scrub = [this](ChannelId id) {
-                   apply_loop_.post([this, id] { applier_.get_scrubber().cancel_pass(id); });
-                 }}) {
+        source_(
+            host, host.create_loop("shard-source"), state_, identity_,
+            {.handle_store_error = std::bind_front(&Implementation::post_error, this),
+             .start_scrub = std::bind_front(&Implementation::post_scrub, this),
+             .cancel_scrub =
+                 [this](ChannelId id) { apply_loop_.post([this, id] { applier_.get_scrubber().cancel_pass(id); }); },
+             .advance_purge = std::bind_front(&Implementation::post_purge, this)}) {
     const ShardReader::Handlers handlers{
         .handle_commit_hint = [this](const CommitPoint& point) { post_commit_hint(point); },
         .handle_store_error = [this](std::uint64_t generation, const Error& error) { post_error(generation, error); }};
@@ -59,6 +61,13 @@ class ShardReplica::Implementation {
   void post_scrub(ChannelId id, const KeyRange& range) {
     apply_loop_.post([this, id, range] {
       applier_.get_scrubber().start_pass(id, range, std::bind_front(&CopySource::send_scrub_report, &source_, id));
+    });
+  }
+
+  void post_purge(ChannelId id, const proto::PurgeRequest& request) {
+    EventLoop& loop = applier_.get_flush_loop();
+    loop.post([this, &loop, id, request] {
+      source_.send_purge_reply(id, advance_shard_purge(state_, identity_.name, request, loop.get_time()));
     });
   }
 

@@ -77,8 +77,9 @@ struct ShardState {
   std::atomic<std::uint64_t> hinted_index = 0;
   // The leader asks that the rows become durable through this index, so that it can trim the log.
   std::atomic<std::uint64_t> requested_flush_index = 0;
-  std::atomic<Instant> write_start_time = Instant::max();  // Of the write in progress.
-  std::atomic<Instant> flush_start_time = Instant::max();  // Of the flush in progress.
+  std::atomic<Instant> write_start_time = Instant::max();   // Of the write in progress.
+  std::atomic<Instant> flush_start_time = Instant::max();   // Of the flush in progress.
+  std::atomic<Instant> purge_expiry_time = Instant::min();  // Until then, the status has is_purging.
   std::atomic<std::uint64_t> copied_bytes = 0;
   std::atomic<Instant> copy_resume_time = Instant();  // RangeCopier::get_resume_time.
   // The index after which the erased rows need the log, while the server may still return to them; otherwise 0.

@@ -95,14 +95,14 @@ void ClusterMonitor::poll_table(TableView& view) {
 }
 
 void ClusterMonitor::send_request(const Machine& server, proto::Message request,
-                                  std::function<void(Result<proto::Message>)> handle_reply) {
+                                  std::function<void(Result<proto::Message>)> handle_reply, Service table_service) {
   const std::uint64_t id = ++request_count_;
   const auto finish_request = [this, id, handle_reply = std::move(handle_reply)](Result<proto::Message> reply) {
     request_links_.erase(id);
     handle_reply(std::move(reply));
   };
   request_links_[id] = std::make_unique<Link>(
-      loop_, get_operator_identity(), server.address, server.is_table ? Service::log : Service::client, kIdleTimeout,
+      loop_, get_operator_identity(), server.address, server.is_table ? table_service : Service::client, kIdleTimeout,
       Channel::Handlers{
           .handle_open = [this, id, request = std::move(request)] { request_links_.at(id)->send_message(request); },
           .handle_message = [finish_request](proto::Message& message) -> Result<void> {

@@ -23,7 +23,7 @@ class ClusterMonitor {
   bool is_initialized() const;
   // Calls `handle_reply` on the monitor's loop with the reply of `server`, or the error that closed the connection.
   void send_request(const Machine& server, proto::Message request,
-                    std::function<void(Result<proto::Message>)> handle_reply);
+                    std::function<void(Result<proto::Message>)> handle_reply, Service table_service = Service::log);
   void send_admin_request(const Machine& node, const proto::AdminRequest& request,
                           std::function<void(const Result<void>&)> handle_result);
 

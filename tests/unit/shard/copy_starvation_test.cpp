@@ -44,6 +44,9 @@ class FlushBacklogRowStore final : public RowStore {
   Result<FileDamage> locate_damage() override { return store_->locate_damage(); }
   Result<void> remove_damage(const FileDamage& damage) override { return store_->remove_damage(damage); }
   std::optional<Error> get_damage() const override { return store_->get_damage(); }
+  Result<void> purge_rows(const KeyRange& range, Version version) override {
+    return store_->purge_rows(range, version);
+  }
   std::uint64_t estimate_size(const KeyRange& range) override { return store_->estimate_size(range); }
   std::string find_split_key(const KeyRange& range) override { return store_->find_split_key(range); }
   bool can_reopen_files() const override { return store_->can_reopen_files(); }

@@ -63,6 +63,10 @@ class LogStorage {
   virtual Result<void> commit_truncation() = 0;
   // Releases the segments that hold only records through `index`.
   virtual Result<void> trim_records(std::uint64_t index) = 0;
+  // Continues the log in a new file. No segment file that exists now, in use or spare, is written again.
+  virtual Result<void> retire_segments() = 0;
+  // Removes the quarantined segments, and the retired ones that are trimmed. Returns `unavailable` if one remains.
+  virtual Result<void> remove_retired_segments() = 0;
   // Counts successful appends and state saves. Recovery never finds a lower count unless the disk lost a write.
   virtual std::uint64_t get_write_count() const = 0;
 

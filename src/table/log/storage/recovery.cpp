@@ -9,7 +9,6 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::string_view kQuarantinePrefix = "damaged-";
 constexpr std::size_t kMaxQuarantinedFiles = 8;
 
 bool is_quarantine_name(std::string_view file_name) { return file_name.starts_with(kQuarantinePrefix); }

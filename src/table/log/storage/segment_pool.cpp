@@ -66,11 +66,23 @@ void SegmentPool::release_file(SegmentFile segment, bool is_reusable) {
   const std::scoped_lock lock(mutex_);
   const bool is_useful = segment.allocated_blocks >= next_block_count_ &&
                          segment.allocated_blocks <= 2 * full_block_count_ && spares_.size() < kMaxSpareCount;
-  if (is_reusable && is_useful) {
+  if (is_reusable && is_useful && segment.number >= first_reusable_number_) {
     spares_.push_back(std::move(segment));
   } else {
     obsolete_files_.push_back(std::move(segment));
   }
+}
+
+void SegmentPool::retire_files() {
+  const std::scoped_lock lock(mutex_);
+  first_reusable_number_ = next_number_;
+  std::ranges::move(spares_, std::back_inserter(obsolete_files_));
+  spares_.clear();
+}
+
+bool SegmentPool::is_retired(std::uint64_t file_number) const {
+  const std::scoped_lock lock(mutex_);
+  return file_number < first_reusable_number_;
 }
 
 Result<void> SegmentPool::remove_obsolete_files() {
@@ -103,7 +115,11 @@ Result<void> SegmentPool::prepare_spare() {
   auto segment = create_file(block_count);
   RETURN_IF_ERROR(segment);
   const std::scoped_lock lock(mutex_);
-  spares_.push_back(std::move(*segment));
+  if (segment->number >= first_reusable_number_) {
+    spares_.push_back(std::move(*segment));
+  } else {
+    obsolete_files_.push_back(std::move(*segment));
+  }
   return {};
 }
 

@@ -11,6 +11,9 @@
 
 namespace tillerkv {
 
+// Precedes the name of a segment that recovery has discarded.
+inline constexpr std::string_view kQuarantinePrefix = "damaged-";
+
 struct SegmentFile {
   std::uint64_t number = 0;
   std::uint64_t allocated_blocks = 0;
@@ -36,6 +39,10 @@ class SegmentPool {
   // Keeps `segment` as a spare if it is reusable and useful, or else queues its removal. Performs no I/O.
   void release_file(SegmentFile segment, bool is_reusable);
 
+  // Queues the removal of the spares, and makes every other existing file unusable as a spare. Performs no I/O.
+  void retire_files();
+  bool is_retired(std::uint64_t file_number) const;
+
   // Removes the queued files.
   Result<void> remove_obsolete_files();
   // Creates a spare with written blocks if there is none.
@@ -53,6 +60,7 @@ class SegmentPool {
   std::deque<SegmentFile> spares_;
   std::vector<SegmentFile> obsolete_files_;
   std::uint64_t next_number_ = 1;
+  std::uint64_t first_reusable_number_ = 0;
   // The size of the next new spare. It starts small, so that a new or idle replica needs little time and space.
   std::uint64_t next_block_count_;
 };

@@ -150,6 +150,27 @@ Result<void> SegmentedLog::trim_records(std::uint64_t index) {
   return {};
 }
 
+Result<void> SegmentedLog::retire_segments() {
+  if (retained_manifest_) return make_error(ErrorCode::unavailable, "the log has an unreadable segment");
+  pool_.retire_files();
+  return manifest_.segments.empty() ? Result<void>() : start_segment();
+}
+
+Result<void> SegmentedLog::remove_retired_segments() {
+  RETURN_IF_ERROR(pool_.remove_obsolete_files());
+  const auto names = file_system_.list_directory(options_.directory);
+  RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (const auto number = parse_segment_name(name); number && pool_.is_retired(*number)) {
+      return make_error(ErrorCode::unavailable, "the log is not trimmed yet");
+    }
+  }
+  for (const std::string& name : *names) {
+    if (name.starts_with(kQuarantinePrefix)) RETURN_IF_ERROR(file_system_.remove_file(options_.directory + "/" + name));
+  }
+  return file_system_.sync_directory(options_.directory);
+}
+
 void SegmentedLog::release_segment(const SegmentInfo& info, std::shared_ptr<File> file) {
   if (summary_builders_.erase(info.first_generation) == 0) summary_files_.schedule_removal(info.first_generation);
   pool_.release_file({info.file_number, info.allocated_blocks, std::move(file)}, /*is_reusable=*/!info.is_faulty);

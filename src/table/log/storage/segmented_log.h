@@ -72,6 +72,8 @@ class SegmentedLog final : public LogStorage {
   Result<void> save_state(std::string_view state) override;
   Result<void> commit_truncation() override;
   Result<void> trim_records(std::uint64_t index) override;
+  Result<void> retire_segments() override;
+  Result<void> remove_retired_segments() override;
   std::uint64_t get_write_count() const override { return write_count_; }
   Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) override;
   Result<void> prepare_segment() override;

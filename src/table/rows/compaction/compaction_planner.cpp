@@ -146,6 +146,10 @@ class CompactionPicker {
   std::vector<Run> runs_;
 };
 
+bool overlaps_range(const File& file, const std::optional<KeyRange>& range) {
+  return !range || (file.smallestkey < range->end && file.largestkey >= range->begin);
+}
+
 void add_input(const File& file, CompactionStep& step) {
   step.input_files.push_back(file.name);
   step.input_bytes += file.size;
@@ -161,6 +165,7 @@ CompactionStep select_files(const Levels& levels, const Compaction& compaction, 
       if (file.smallestkey > last_key) break;
       if (file.largestkey < first_key) continue;
       add_input(file, step);
+      if (compaction.range) first_key = std::min<std::string_view>(first_key, file.smallestkey);
       last_key = std::max<std::string_view>(last_key, file.largestkey);
     }
   }
@@ -186,7 +191,9 @@ std::optional<CompactionStep> plan_key_range_step(const Levels& levels, const Co
                                                   const CompactionLimits& limits) {
   std::vector<std::string_view> first_keys;
   for (int level = compaction.first_level; level < compaction.output_level; ++level) {
-    for (const File& file : levels[level].files) first_keys.emplace_back(file.smallestkey);
+    for (const File& file : levels[level].files) {
+      if (overlaps_range(file, compaction.range)) first_keys.emplace_back(file.smallestkey);
+    }
   }
   return select_first_files(levels, compaction, limits, std::move(first_keys));
 }
@@ -238,6 +245,14 @@ std::uint64_t sum_level_bytes(const Levels& levels) {
   return bytes;
 }
 
+std::uint64_t find_max_file_number(const Levels& levels) {
+  std::uint64_t number = 0;
+  for (const rocksdb::LevelMetaData& level : levels) {
+    for (const File& file : level.files) number = std::max(number, file.file_number);
+  }
+  return number;
+}
+
 CompactionLimits compute_compaction_limits(const Levels& levels, std::uint64_t write_buffer_bytes,
                                            std::uint64_t spare_bytes) {
   const std::uint64_t bytes = sum_level_bytes(levels);
@@ -265,6 +280,16 @@ std::optional<Compaction> pick_compaction(const Levels& levels, std::span<const 
   return compaction ? compaction : picker.pick_smallest_runs();
 }
 
+Compaction pick_range_compaction(const Levels& levels, const CompactionLimits& limits, const KeyRange& range,
+                                 std::uint64_t max_file_number) {
+  if (std::ranges::any_of(levels[0].files, [&](const File& file) { return file.file_number <= max_file_number; })) {
+    return CompactionPicker(levels, {}, limits).create_compaction(0, levels[0].files.size()).value();
+  }
+  const auto first =
+      std::find_if(levels.begin() + 1, levels.end() - 1, [](const auto& level) { return !level.files.empty(); });
+  return {.first_level = first->level, .output_level = levels.back().level, .range = range};
+}
+
 std::optional<CompactionStep> plan_step(const Levels& levels, const Compaction& compaction,
                                         const CompactionLimits& limits) {
   std::optional<CompactionStep> step = compaction.level0_file_count > 0
@@ -275,9 +300,10 @@ std::optional<CompactionStep> plan_step(const Levels& levels, const Compaction& 
 }
 
 std::optional<CompactionStep> plan_rewrite_step(const Levels& levels, std::uint64_t max_file_number,
-                                                const CompactionLimits& limits) {
+                                                const CompactionLimits& limits, const std::optional<KeyRange>& range) {
   std::vector<std::string_view> first_keys;
   for (const File& file : levels.back().files) {
+    if (!overlaps_range(file, range)) continue;
     // In the last level, RocksDB zeroes the sequence number of each entry that all snapshots include.
     if (file.largest_seqno != 0 && file.file_number <= max_file_number) first_keys.emplace_back(file.smallestkey);
   }

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "common/keys.h"
+
 namespace tillerkv {
 
 // Level 0 lists its files newest first, and each is a sorted run. Every other level is one run, in key order.
@@ -30,6 +32,8 @@ struct Compaction {
   int output_level = 0;
   // Whether it includes every run, and so discards all deleted rows.
   bool is_full = false;
+  // If set, it moves only the files that overlap this range, and the older files that those overlap.
+  std::optional<KeyRange> range;
 };
 
 struct CompactionStep {
@@ -42,6 +46,7 @@ struct CompactionStep {
 
 std::size_t count_runs(const Levels& levels);
 std::uint64_t sum_level_bytes(const Levels& levels);
+std::uint64_t find_max_file_number(const Levels& levels);
 CompactionLimits compute_compaction_limits(const Levels& levels, std::uint64_t write_buffer_bytes,
                                            std::uint64_t spare_bytes);
 
@@ -49,13 +54,19 @@ CompactionLimits compute_compaction_limits(const Levels& levels, std::uint64_t w
 std::optional<Compaction> pick_compaction(const Levels& levels, std::span<const Compaction> active_compactions,
                                           const CompactionLimits& limits, bool is_full_compaction_due);
 
+// Returns the compaction of `range` into the last level, or one that must precede it while level 0 has a file numbered
+// up to `max_file_number`. Requires: no compaction is active.
+Compaction pick_range_compaction(const Levels& levels, const CompactionLimits& limits, const KeyRange& range,
+                                 std::uint64_t max_file_number);
+
 // Returns nullopt if `compaction` is complete. The first step takes all its files of level 0.
 std::optional<CompactionStep> plan_step(const Levels& levels, const Compaction& compaction,
                                         const CompactionLimits& limits);
 
 // Plans a rewrite of those files of the last level, numbered up to `max_file_number`, in which a compaction kept
-// entries for a snapshot. Returns nullopt if there is none.
+// entries for a snapshot. With a `range`, only of those that overlap it. Returns nullopt if there is none.
 std::optional<CompactionStep> plan_rewrite_step(const Levels& levels, std::uint64_t max_file_number,
-                                                const CompactionLimits& limits);
+                                                const CompactionLimits& limits,
+                                                const std::optional<KeyRange>& range = {});
 
 }  // namespace tillerkv

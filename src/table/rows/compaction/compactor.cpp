@@ -44,6 +44,10 @@ void Compactor::record_deletions(std::uint64_t bytes, std::vector<KeyRange> clea
   cleared_ranges_ = std::move(cleared_ranges);
 }
 
+void Compactor::request_purge(const KeyRange& range) {
+  purge_ = {range, find_max_file_number(list_levels()), database_.GetLatestSequenceNumber()};
+}
+
 Result<void> Compactor::advance_compactions(const Conditions& conditions) {
   RETURN_IF_ERROR(collect_steps());
   RETURN_IF_ERROR(delete_cleared_files(conditions));
@@ -86,11 +90,18 @@ void Compactor::start_steps(const Levels& levels, const CompactionLimits& limits
       ++job;
     } else {
       deleted_bytes_ -= std::min(deleted_bytes_, job->deleted_bytes);
+      if (job->compaction.range) purge_.reset();
       job = jobs_.erase(job);
     }
   }
   if (deleted_bytes_ > sum_level_bytes(levels) / 2 && schedule_single_step_compaction(levels, limits, conditions))
     return;
+  // A compaction would keep the hidden entries that an older snapshot can read.
+  if (purge_ && !has_snapshot_below(purge_->sequence)) {
+    if (jobs_.empty()) start_purge_job(levels, limits, conditions);
+    // Overlapping jobs could keep some level busy forever.
+    if (has_running_step() && !needs_full_speed_) return;
+  }
   while (jobs_.size() < kMaxJobCount) {
     std::vector<Compaction> compactions;
     compactions.reserve(jobs_.size());
@@ -103,6 +114,13 @@ void Compactor::start_steps(const Levels& levels, const CompactionLimits& limits
     if (!job.step_status.valid()) break;
     jobs_.push_back(std::move(job));
   }
+}
+
+void Compactor::start_purge_job(const Levels& levels, const CompactionLimits& limits, const Conditions& conditions) {
+  Job job{.compaction = pick_range_compaction(levels, limits, purge_->range, purge_->max_file_number)};
+  if (job.compaction.range) job.max_file_number = find_max_file_number(levels);
+  if (!start_step(job, levels, limits, conditions) && job.compaction.range) purge_.reset();
+  if (job.step_status.valid()) jobs_.push_back(std::move(job));
 }
 
 bool Compactor::has_running_step() const {
@@ -234,6 +252,8 @@ bool Compactor::start_step(Job& job, const Levels& levels, const CompactionLimit
     if (step && has_snapshot_below(std::ranges::max_element(files, {}, &File::largest_seqno)->largest_seqno))
       return true;
   }
+  if (!step && job.compaction.range)
+    step = plan_rewrite_step(levels, *job.max_file_number, limits, job.compaction.range);
   if (!step) return false;
   const std::uint64_t step_bytes = add_space_margin(job.live_bytes.value_or(step->input_bytes));
   // Replaced files may take half of the spare space. Beyond that, only level 0 is compacted until checkpoints expire.

@@ -37,6 +37,10 @@ class Compactor {
   // Requires: every recorded deletion is ingested.
   Result<void> advance_compactions(const Conditions& conditions);
 
+  // Makes advance_compactions discard every entry in `range` that a present entry hides. Requires: !is_purging().
+  void request_purge(const KeyRange& range);
+  bool is_purging() const { return purge_.has_value(); }
+
   std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
   std::uint64_t sum_table_bytes() const { return sum_level_bytes(list_levels()); }
   bool has_running_step() const;
@@ -60,8 +64,16 @@ class Compactor {
     std::uint64_t step_bytes = 0;
     // The estimated output size. Set only if one step takes all files.
     std::optional<std::uint64_t> live_bytes;
-    // The highest file number of the last level when a full compaction had joined all runs.
+    // The highest file number of the last level when a full compaction had joined all runs, or that of all levels
+    // when the compaction of a range began.
     std::optional<std::uint64_t> max_file_number;
+  };
+
+  struct Purge {
+    KeyRange range;
+    // Both at the time of the request.
+    std::uint64_t max_file_number = 0;
+    rocksdb::SequenceNumber sequence = 0;
   };
 
   Levels list_levels() const;
@@ -77,6 +89,8 @@ class Compactor {
   // Replaces all jobs with one step over all files, if only the remaining rows fit in conditions.free_bytes. Returns
   // true if that step has started or waits for running steps.
   bool schedule_single_step_compaction(const Levels& levels, CompactionLimits limits, const Conditions& conditions);
+  // Starts the next compaction of purge_, if it fits in conditions.free_bytes. Requires: there is no job.
+  void start_purge_job(const Levels& levels, const CompactionLimits& limits, const Conditions& conditions);
   // Returns false if the compaction of `job` is complete.
   bool start_step(Job& job, const Levels& levels, const CompactionLimits& limits, const Conditions& conditions);
 
@@ -87,6 +101,7 @@ class Compactor {
   bool is_backlog_large_ = false;
   bool needs_full_speed_ = false;
   std::vector<Job> jobs_;
+  std::optional<Purge> purge_;
 };
 
 }  // namespace tillerkv

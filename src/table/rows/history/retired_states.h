@@ -15,6 +15,7 @@ class RetiredStates {
   void add_state(std::shared_ptr<const FlushedState> state, RowHistory::Files obsolete_files);
   // Frees the states that no read uses, and deletes their obsolete files.
   Result<void> release_states();
+  bool is_empty() const { return entries_.empty(); }
   // Returns whether all reads of the states ended within `timeout`.
   bool wait_for_reads(Duration timeout) const;
 

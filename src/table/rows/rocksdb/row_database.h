@@ -50,6 +50,7 @@ class RowDatabase {
   // False if only a new RowDatabase can flush.
   bool is_writable() const;
   const Compactor& get_compactor() const { return *compactor_; }
+  Compactor& get_compactor() { return *compactor_; }
 
   rocksdb::DB& get_tables() const { return *database_; }
   RowCache& get_cache() { return cached_rows_.get_cache(); }

@@ -15,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 using Table = rocksdb::LiveFileMetaData;
 
-constexpr std::string_view kTailPrefix = "TAIL-";
 constexpr std::uint64_t kTailFormatVersion = 1;
 constexpr std::size_t kHeaderBytes = 16;
 // Covers the block in which the local rows begin, and their encoding.

@@ -8,6 +8,9 @@
 
 namespace tillerkv {
 
+// Precedes the table number in the name of a copy.
+inline constexpr std::string_view kTailPrefix = "TAIL-";
+
 // Not thread-safe.
 class TailWriter {
  public:

@@ -68,11 +68,34 @@ void CopySource::send_scrub_report(ChannelId id, const proto::ScrubReport& repor
   loop_.post([this, id, message = std::move(message)] { server_.send_message(id, message); });
 }
 
+void CopySource::send_purge_reply(ChannelId id, const proto::PurgeReply& reply) {
+  proto::Message message;
+  *message.mutable_purge_reply() = reply;
+  loop_.post([this, id, message = std::move(message)] {
+    --purge_request_count_;
+    server_.send_message(id, message);
+  });
+}
+
+Result<void> CopySource::handle_purge(ChannelId id, const proto::PurgeRequest& request) {
+  if (request.begin() >= request.end() || request.end() > kKeySpaceEnd) {
+    return make_error(ErrorCode::protocol_error, "the purge request has the invalid range {}",
+                      quote_range({request.begin(), request.end()}));
+  }
+  if (purge_request_count_ == kMaxRequestCount) {
+    return make_error(ErrorCode::overloaded, "{} purge requests are waiting", purge_request_count_);
+  }
+  ++purge_request_count_;
+  handlers_.advance_purge(id, request);
+  return {};
+}
+
 Result<void> CopySource::handle_message(ChannelId id, const Channel& channel, proto::Message& message) {
   if (message.has_scrub_request()) {
     handlers_.start_scrub(id, {message.scrub_request().begin(), message.scrub_request().end()});
     return {};
   }
+  if (message.has_purge_request()) return handle_purge(id, message.purge_request());
   if (!message.has_copy_request()) return reject_message(message);
   if (channel.get_peer_role() < Role::server) {
     return make_error(ErrorCode::permission_denied, "only a server may copy from a shard replica");

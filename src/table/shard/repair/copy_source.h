@@ -19,12 +19,15 @@ class CopySource {
     StoreErrorHandler handle_store_error;
     std::function<void(ChannelId, const KeyRange&)> start_scrub;
     std::function<void(ChannelId)> cancel_scrub;
+    std::function<void(ChannelId, const proto::PurgeRequest&)> advance_purge;
   };
 
   CopySource(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, Handlers handlers);
 
   // Thread-safe.
   void send_scrub_report(ChannelId id, const proto::ScrubReport& report);
+  // Thread-safe. Call it once for each call of Handlers::advance_purge.
+  void send_purge_reply(ChannelId id, const proto::PurgeReply& reply);
 
  private:
   struct WaitingRequest {
@@ -40,6 +43,7 @@ class CopySource {
   };
 
   Result<void> handle_message(ChannelId id, const Channel& channel, proto::Message& message);
+  Result<void> handle_purge(ChannelId id, const proto::PurgeRequest& request);
   void serve_requests();
   Version find_oldest_needed_version(const proto::CopyRequest& request) const;
   Result<proto::CopyReply> execute_request(const proto::CopyRequest& request);
@@ -51,7 +55,8 @@ class CopySource {
   Handlers handlers_;
   ChannelServer server_;
   std::list<WaitingRequest> requests_;
-  std::deque<CachedPage> pages_;  // Newest first.
+  std::size_t purge_request_count_ = 0;  // Of those without a reply.
+  std::deque<CachedPage> pages_;         // Newest first.
   std::unique_ptr<Timer> timer_;
 };
 

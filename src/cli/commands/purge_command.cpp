@@ -1,0 +1,100 @@
+#include <fmt/ranges.h>
+
+#include <ranges>
+#include <thread>
+
+#include "cli/admin/cluster_state.h"
+#include "cli/admin/query_set.h"
+#include "cli/commands/commands.h"
+#include "cli/support/client_options.h"
+#include "client/raw_client.h"
+#include "table/client/purge_progress.h"
+
+namespace tillerkv::cli {
+namespace {
+
+constexpr Duration kQueryTimeout = 10s;
+constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kPollInterval = 500ms;
+constexpr std::size_t kMaxListedServerCount = 5;
+
+struct PurgeArguments {
+  std::vector<std::string> node_addresses;
+  std::string prefix;
+  Duration timeout = 1h;
+};
+
+Result<Version> confirm_version(const PurgeArguments& arguments) {
+  const Result<Database> database = connect_client({.node_addresses = arguments.node_addresses});
+  RETURN_IF_ERROR(database);
+  return client::RawClient(*database, std::min<Duration>(arguments.timeout, 30s)).confirm_version().wait();
+}
+
+// Returns what remains to be done, or an empty string.
+std::string run_round(const ClusterState& state, PurgeProgress& progress) {
+  if (state.topology.servers().empty()) return "no node that replied knows the table servers";
+  QuerySet queries(state.cluster_id, kQueryTimeout);
+  proto::Message message;
+  *message.mutable_purge_request() = progress.get_request();
+  for (const proto::Server& server : state.topology.servers()) {
+    for (const Service service : {Service::repair, Service::log}) {
+      const auto handle_reply = [&progress, &name = server.name(), service](const Result<QueryReply>& result) {
+        Result<proto::PurgeReply> reply = make_error(ErrorCode::unavailable, "another server has its address");
+        if (!result) reply = std::unexpected(result.error());
+        if (result && result->peer.name() == name) reply = result->message.purge_reply();
+        service == Service::log ? progress.add_log_reply(name, reply) : progress.add_rows_reply(name, reply);
+      };
+      queries.add_query({state.tables.at(server.name()).address, service, message, proto::Message::kPurgeReply},
+                        handle_reply);
+    }
+  }
+  queries.run_queries();
+  std::vector<std::string> causes;
+  for (const auto& [cause, names] : progress.finish_round()) {
+    causes.push_back(names.size() > kMaxListedServerCount
+                         ? fmt::format("{} and {} others: {}", *names.begin(), names.size() - 1, escape_bytes(cause))
+                         : fmt::format("{}: {}", fmt::join(names, ", "), escape_bytes(cause)));
+  }
+  return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
+  if (arguments.prefix >= kSystemKeyBegin) {
+    return make_error(ErrorCode::invalid_argument, "--prefix {} names system keys; an empty prefix includes them",
+                      quote_key(arguments.prefix));
+  }
+  const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
+  const Result<Version> version = confirm_version(arguments);
+  RETURN_IF_ERROR(version);
+  PurgeProgress progress(
+      arguments.prefix.empty() ? KeyRange{"", std::string(kKeySpaceEnd)} : get_prefix_range(arguments.prefix),
+      *version);
+  for (std::string last_causes;; std::this_thread::sleep_for(kPollInterval)) {
+    const std::string causes = run_round(collect_cluster_state(arguments.node_addresses, {}, kStatusTimeout), progress);
+    if (causes.empty()) break;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::timeout, "the purge is incomplete after {} s: {}", to_seconds(arguments.timeout),
+                        causes);
+    }
+    if (std::exchange(last_causes, causes) != causes) print_diagnostic("waiting for " + causes);
+  }
+  print_result(is_json, {{"version", *version}},
+               fmt::format("no table server's files hold a value with the prefix {} that was cleared or overwritten "
+                           "through version {}",
+                           quote_key(arguments.prefix), *version));
+  return ExitCode::success;
+}
+
+}  // namespace
+
+void add_purge_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "purge", "Remove the cleared and overwritten values of a prefix from the table servers' files, and trim the log");
+  const auto arguments = std::make_shared<PurgeArguments>();
+  add_node_addresses_option(command, arguments->node_addresses);
+  add_bytes_option(command, "--prefix", arguments->prefix, "The keys that start with this")->required();
+  add_duration_option(command, "--timeout", arguments->timeout, 1s, "How long to wait for all table servers");
+  set_action(command, [arguments](bool is_json) { return run_purge(*arguments, is_json); });
+}
+
+}  // namespace tillerkv::cli

@@ -1,0 +1,71 @@
+"""`tillerkv purge` removes cleared values from every file of every table server."""
+
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from cluster_harness import TIMEOUT, create_value, start_fault_cluster
+from local_cluster import wait_until
+
+VALUE_BYTES = 200
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_fault_cluster(tmp_path, version_retention=2) as fault_cluster:
+        yield fault_cluster
+    shutil.rmtree(tmp_path)
+
+
+def list_files_with_values(table, keys):
+    values = [create_value(key, VALUE_BYTES) for key in keys]
+    # A block header of the log can divide a value, but not both of its ends.
+    fragments = [fragment for value in values for fragment in (value[:16], value[-16:])]
+    paths = []
+    for directory, _, names in os.walk(table.data_dir):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                content = Path(directory, name).read_bytes().strip(b"\0")
+                if any(fragment in content for fragment in fragments):
+                    paths.append(f"{directory}/{name}")
+    return paths
+
+
+def are_values_in_log_and_rows(table, keys):
+    paths = list_files_with_values(table, keys)
+    return any("/segment-" in path for path in paths) and any(path.endswith(".sst") for path in paths)
+
+
+def test_purge_waits_for_stopped_server_and_removes_cleared_values(cluster):
+    def run_transaction(function):
+        return cluster.database.run(function, timeout=TIMEOUT)
+
+    purged_keys = [b"player/1/item/%d" % index for index in range(4)] + [b"player/1/email", b"player/1/name"]
+    kept_keys = [b"player/0/name", b"player/1/kept", b"player/2/name"]
+    run_transaction(lambda tx: [tx.set(key, create_value(key, VALUE_BYTES)) for key in purged_keys + kept_keys])
+    cluster.wait_for_flush(cluster.tables[0])
+    wait_until(lambda: all(are_values_in_log_and_rows(table, purged_keys) for table in cluster.tables), "a flush")
+
+    stopped_table = cluster.tables[2]
+    stopped_table.stop_process()
+    run_transaction(lambda tx: tx.clear_range(b"player/1/item/", b"player/1/item0"))
+    run_transaction(lambda tx: tx.clear(b"player/1/email"))
+    run_transaction(lambda tx: tx.set(b"player/1/name", b"deleted"))
+    assert cluster.run_command("purge", "--prefix", "player/1/", "--timeout", 1).returncode != 0
+
+    stopped_table.start_if_stopped()
+    result = cluster.run_command("purge", "--prefix", "player/1/", "--timeout", 110)
+    assert result.returncode == 0, result.stdout + result.stderr
+    for table in cluster.tables:
+        assert list_files_with_values(table, purged_keys) == []
+    expected_values = [create_value(key, VALUE_BYTES) for key in kept_keys] + [None] * 5 + [b"deleted"]
+    assert run_transaction(lambda tx: tx.get_many(kept_keys + purged_keys)) == expected_values
+
+    for table in cluster.tables:
+        table.stop_process()
+    for table in cluster.tables:
+        table.start_if_stopped()
+    cluster.write_row()
+    assert run_transaction(lambda tx: tx.get_many(kept_keys + purged_keys)) == expected_values

@@ -1,0 +1,99 @@
+#include <fstream>
+#include <map>
+#include <random>
+#include <set>
+#include <sstream>
+
+#include "tests/unit/rows/row_store_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::string_view kValuePrefix = "value:";
+constexpr std::size_t kValueIdBytes = kValuePrefix.size() + 16;
+
+class PurgeTest : public RowStoreTest {
+ protected:
+  // Returns the first kValueIdBytes of each value in any file.
+  std::set<std::string> list_stored_value_ids() const {
+    std::set<std::string> ids;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
+      if (!entry.is_regular_file() || entry.path().parent_path().filename() == "reserve") continue;
+      std::ostringstream stream;
+      stream << std::ifstream(entry.path(), std::ios::binary).rdbuf();
+      const std::string_view content = stream.view();
+      for (std::size_t offset = 0; (offset = content.find(kValuePrefix, offset)) != std::string_view::npos; ++offset) {
+        ids.emplace(content.substr(offset, kValueIdBytes));
+      }
+    }
+    return ids;
+  }
+};
+
+TEST_F(PurgeTest, RemovesHiddenValuesOfRangeAndKeepsAllRows) {
+  options_.write_buffer_bytes = 256 << 10;
+  const auto format_key = [](std::uint64_t index) { return fmt::format("key/{:05}", index); };
+  std::map<std::string, std::string> rows;
+  std::map<std::string, std::string> keys_by_value_id;
+  std::uint64_t version = 0;
+  for (int seed = 0; seed < get_seed_count(); ++seed) {
+    std::mt19937_64 random(seed);
+    reopen_store();
+    for (std::uint64_t batch_count = 1 + random() % 16; batch_count > 0; --batch_count) {
+      std::string mutations;
+      for (int count = 0; count < 400; ++count) {
+        const std::uint64_t index = random() % 3000;
+        const std::string key = format_key(index);
+        if (random() % 400 == 0) {
+          const std::string end_key = format_key(index + 1 + random() % 500);
+          append_mutation(mutations, {MutationType::clear_range, key, end_key});
+          rows.erase(rows.lower_bound(key), rows.lower_bound(end_key));
+        } else if (random() % 5 == 0) {
+          append_mutation(mutations, {MutationType::clear, key, ""});
+          rows.erase(key);
+        } else {
+          const std::string id = fmt::format("{}{:016x}", kValuePrefix, random());
+          keys_by_value_id[id] = key;
+          append_mutation(mutations, {MutationType::set, key, rows[key] = id + std::string(1000, 'v')});
+        }
+      }
+      write_version(Version{++version}, mutations);
+    }
+    const std::uint64_t first_index = random() % 2500;
+    const KeyRange range{format_key(first_index), format_key(first_index + 500)};
+    require_success(store_->raise_gc_watermark(Version{version}));
+    ASSERT_TRUE(wait_until([&] { return store_->purge_rows(range, Version{version}).has_value(); }));
+    EXPECT_TRUE(scan_range(*store_, {"key/", "key0"}, Version{version}).rows == Rows(rows.begin(), rows.end()));
+    store_.reset();
+    const std::set<std::string> stored_ids = list_stored_value_ids();
+    for (const auto& [id, key] : keys_by_value_id) {
+      if (key < range.begin || key >= range.end) continue;
+      ASSERT_EQ(stored_ids.contains(id), rows.contains(key) && rows[key].starts_with(id)) << key << ", seed " << seed;
+    }
+  }
+}
+
+TEST_F(PurgeTest, WaitsForHistoryThatLinksToReplacedTables) {
+  reopen_store();
+  const std::string value = fmt::format("{}{:016x}", kValuePrefix, 1);
+  write_version(Version{1}, pack_mutations({{MutationType::set, "a", value}}));
+  require_success(store_->flush_writes());
+  write_version(Version{2}, pack_mutations({{MutationType::clear, "a", ""}}));
+  require_success(store_->flush_writes());
+  write_version(Version{3}, pack_mutations({{MutationType::set, "c", "later"}}));
+  require_success(store_->raise_gc_watermark(Version{2}));
+  Result<void> status;
+  ASSERT_TRUE(wait_until([&] {
+    status = store_->purge_rows({"a", "b"}, Version{2});
+    return status || status.error().message.contains("replaced row files");
+  }));
+  EXPECT_FALSE(status.has_value());
+  EXPECT_EQ(read_value(*store_, "c", Version{2}), std::nullopt);
+  require_success(store_->raise_gc_watermark(Version{3}));
+  ASSERT_TRUE(wait_until([&] { return store_->purge_rows({"a", "b"}, Version{2}).has_value(); }));
+  store_.reset();
+  EXPECT_TRUE(list_stored_value_ids().empty());
+}
+
+}  // namespace
+}  // namespace tillerkv
