@@ -154,6 +154,8 @@ void JobClient::release_slots(const std::vector<std::string>& server_names) {
   for (const std::string& name : server_names) release_slot(server_slots_[name]);
 }
 
+Instant JobClient::get_time() const { return core_->get_loop().get_time(); }
+
 Instant JobClient::compute_deadline() const { return core_->compute_deadline(timeout_); }
 
 Future<void> JobClient::wait_for_retry(Error cause, Instant deadline, Duration delay) {

@@ -68,6 +68,7 @@ class JobClient {
   Future<void> acquire_slots(std::vector<std::string> server_names);
   void release_slots(const std::vector<std::string>& server_names);
 
+  Instant get_time() const;
   Instant compute_deadline() const;
   // Fails with `cause` if that is permanent, and with `timeout` after `deadline`.
   Future<void> wait_for_retry(Error cause, Instant deadline, Duration delay);

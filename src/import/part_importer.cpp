@@ -213,6 +213,11 @@ Future<void> PartImporter::stage_file(std::shared_ptr<proto::Message> message) {
     CO_RETURN_IF_ERROR(client_.check_job());
     const std::vector<std::string> server_names = list_servers(*client_.get_state(), first_key);
     std::ignore = co_await client_.acquire_slots(server_names);
+    // A slow server may have been reported during that wait.
+    if (server_names != list_servers(*client_.get_state(), first_key)) {
+      client_.release_slots(server_names);
+      continue;
+    }
     const Result<void> result = co_await write_file(message, server_names);
     client_.release_slots(server_names);
     if (result) co_return {};
@@ -255,7 +260,25 @@ Future<void> PartImporter::write_file(std::shared_ptr<proto::Message> message, s
   std::ranges::rotate(target_names,
                       target_names.begin() + static_cast<std::ptrdiff_t>(++file_count_ % target_names.size()));
   message->mutable_staging_request()->mutable_relay_servers()->Assign(target_names.begin() + 1, target_names.end());
-  CO_RETURN_IF_ERROR(co_await client_.send_staging_request(target_names.front(), message));
+  const Instant start_time = client_.get_time();
+  Result<proto::StagingReply> reply = co_await client_.send_staging_request(target_names.front(), message);
+  CO_RETURN_IF_ERROR(reply);
+  co_return co_await record_delays(std::move(target_names), std::move(*reply), start_time);
+}
+
+Future<void> PartImporter::record_delays(std::vector<std::string> chain_names, proto::StagingReply reply,
+                                         Instant start_time) {
+  SlowServerDetector::Delays delays;
+  add_transfer_delay(client_.get_time() - start_time, reply);
+  for (int index = 0; index < std::min<int>(std::ssize(chain_names), reply.delays_us_size()); ++index) {
+    delays[chain_names[index]] = reply.delays_us(index) * 1us;
+  }
+  const std::optional<std::string> slow_name = slow_server_detector_.add_file(delays, client_.get_time());
+  if (!slow_name) co_return {};
+  Request request;
+  request.set_slow_server(*slow_name);
+  // After a failure the import continues with that server, and the next window reports it again.
+  std::ignore = co_await client_.send_step(Request::REPORT_SLOW_SERVER, std::move(request));
   co_return {};
 }
 

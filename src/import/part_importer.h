@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "import/job_client.h"
+#include "import/slow_server_detector.h"
 
 namespace tillerkv {
 
@@ -59,6 +60,7 @@ class PartImporter {
   Future<void> reserve_range();
   Future<void> check_range_is_empty();
   Future<void> register_part();
+  Future<void> record_delays(std::vector<std::string> chain_names, proto::StagingReply reply, Instant start_time);
   Future<Status> record_totals(RowTotals totals);
   Future<proto::ImportJob> send_abort(std::string reason);
   Future<void> stage_file(std::shared_ptr<proto::Message> message);
@@ -66,6 +68,7 @@ class PartImporter {
 
   ImportPlan plan_;
   JobClient client_;
+  SlowServerDetector slow_server_detector_;
   std::vector<std::string> shard_ends_;  // Constant after begin_part.
   std::size_t file_count_ = 0;
 };

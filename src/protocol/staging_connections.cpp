@@ -12,6 +12,12 @@ constexpr std::size_t kMaxReusedConnectionCount = 512;
 
 }  // namespace
 
+void add_transfer_delay(Duration round_trip, proto::StagingReply& reply) {
+  if (reply.delays_us().empty()) return;
+  const Duration transfer_duration = std::max<Duration>(round_trip - reply.duration_us() * 1us, 0us);
+  reply.set_delays_us(0, reply.delays_us(0) + transfer_duration / 1us);
+}
+
 void StagingConnections::send_request(const std::string& address, std::shared_ptr<const proto::Message> message,
                                       Callback callback) {
   const auto [first, end] = entries_.equal_range(address);

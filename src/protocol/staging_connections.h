@@ -10,6 +10,9 @@ namespace tillerkv {
 
 inline constexpr Duration kStagingIdleTimeout = 10s;
 
+// Adds the part of `round_trip` that its receiver did not spend on a WRITE to the delay of that receiver.
+void add_transfer_delay(Duration round_trip, proto::StagingReply& reply);
+
 // Sends staging requests to table servers, each on a connection of its own, and reuses those for a few seconds.
 // Destruction drops the pending callbacks.
 class StagingConnections {

@@ -79,6 +79,7 @@ Result<void> StagingServer::handle_message(ChannelId channel_id, Channel& channe
   if (!message.has_staging_request() || !Request::Kind_IsValid(message.staging_request().kind()))
     return reject_message(message);
   const auto call = std::make_shared<Call>(channel_id, std::make_shared<proto::Message>(std::move(message)));
+  call->arrival_time = loop_.get_time();
   call->byte_count = call->message->ByteSizeLong() + kCallOverheadBytes;
   queued_bytes_ += call->byte_count;
   if (const Result<void> result = start_call(call, channel.get_peer_role()); !result)
@@ -109,6 +110,10 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
     request.mutable_relay_servers()->DeleteSubrange(0, 1);
     ++call->pending_count;
     connections_.send_request(next->address(), call->message, [this, call](Result<proto::StagingReply> reply) {
+      if (reply) {
+        add_transfer_delay(loop_.get_time() - call->arrival_time, *reply);
+        std::ranges::copy(reply->delays_us(), std::back_inserter(call->delays_us));
+      }
       if (!reply)
         reply.error().message =
             fmt::format("its relay {}: {}", call->message->staging_request().server_name(), reply.error().message);
@@ -117,8 +122,10 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
   }
   const bool is_for_sealer = request.kind() != Request::WRITE;
   (is_for_sealer ? sealer_loop_ : *write_loops_[++call_count_ % write_loops_.size()]).post([this, call] {
-    loop_.post(
-        [this, call, reply = execute_request(call->message->staging_request())] { complete_step(*call, reply); });
+    loop_.post([this, call, reply = execute_request(call->message->staging_request())] {
+      call->delays_us.front() = (loop_.get_time() - call->arrival_time) / 1us;
+      complete_step(*call, reply);
+    });
   });
   return {};
 }
@@ -162,6 +169,10 @@ void StagingServer::complete_step(Call& call, Result<proto::StagingReply> reply)
   const Request& request = call.message->staging_request();
   if (request.kind() != Request::FIND || !call.reply || call.reply->is_complete())
     slot_expiry_times_.erase(request.file_name());
+  if (call.reply && request.kind() == Request::WRITE) {
+    call.reply->mutable_delays_us()->Assign(call.delays_us.begin(), call.delays_us.end());
+    call.reply->set_duration_us((loop_.get_time() - call.arrival_time) / 1us);
+  }
   proto::Message message;
   if (call.reply) {
     *message.mutable_staging_reply() = std::move(*call.reply);

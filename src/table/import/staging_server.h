@@ -22,6 +22,8 @@ class StagingServer {
     std::shared_ptr<proto::Message> message;
     int pending_count = 1;
     std::size_t byte_count = 0;
+    Instant arrival_time;
+    std::vector<std::uint32_t> delays_us = {0};  // As in StagingReply.
     Result<proto::StagingReply> reply;
   };
 

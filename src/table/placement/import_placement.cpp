@@ -254,6 +254,12 @@ std::vector<std::string> list_staging_servers(const ClusterView& view, const pro
            view.get_server(name).outage_duration >= kAbsenceTimeoutFactor * view.options.connection_timeout;
   });
   if (absent_name != names.end() && names.size() > kMinStagingServerCount) names.erase(absent_name);
+  for (const proto::ImportJob& job : view.topology->imports()) {
+    if (!is_job_active(job) || shard.begin() < job.begin() || shard.begin() >= job.end()) continue;
+    for (const std::string& name : job.slow_servers()) {
+      if (names.size() > kMinStagingServerCount) std::erase(names, name);
+    }
+  }
   return names;
 }
 

@@ -18,7 +18,8 @@ bool needs_refill_servers(const ClusterView& view, const KeyRange& range);
 Result<void> assign_refill_servers(const ClusterView& view, const KeyRange& range, proto::Topology& next);
 
 // Returns the servers that must hold the staged files of `shard`: its replicas after its moves, except one of three
-// that has been down for several seconds. That one copies the shard from the others when it applies the publication.
+// that has been down for several seconds, or else is among the slow servers of its job. That one copies the shard from
+// the others when it applies the publication.
 std::vector<std::string> list_staging_servers(const ClusterView& view, const proto::Shard& shard);
 
 }  // namespace tillerkv

@@ -83,6 +83,16 @@ Result<void> begin_part(const ClusterView& view, const Request& request, proto::
   return {};
 }
 
+Result<void> add_slow_server(const ClusterView& view, const std::string& name, proto::ImportJob& job) {
+  if (!find_server(*view.topology, name)) {
+    return make_error(ErrorCode::invalid_argument, "there is no table server named {}", quote_key(name));
+  }
+  count_probe("import_slow_server_reported");
+  LOG_WARNING("import job {} continues without the slow table server {}", quote_key(job.name()), name);
+  job.add_slow_servers(name);
+  return {};
+}
+
 // Invalidates `job`.
 void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topology& next) {
   job.set_state(state);
@@ -136,6 +146,7 @@ bool is_step_applied(const Request& request, const proto::ImportJob& job) {
   const proto::ImportPart* part = find_part(job, request.part().index());
   if (request.step() == Request::BEGIN_PART) return part != nullptr;
   if (request.step() == Request::FINISH_PART) return !part || part->is_staged();
+  if (request.step() == Request::REPORT_SLOW_SERVER) return contains_name(job.slow_servers(), request.slow_server());
   return request.step() == Request::QUERY || request.step() == Request::RESERVE;
 }
 
@@ -145,6 +156,7 @@ Result<void> apply_step(const ClusterView& view, const Request& request, proto::
                       quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
   }
   if (request.step() == Request::BEGIN_PART) return begin_part(view, request, job, next);
+  if (request.step() == Request::REPORT_SLOW_SERVER) return add_slow_server(view, request.slow_server(), job);
   if (request.step() == Request::PUBLISH) return publish_job(view, request, job, next);
   if (request.step() == Request::FINISH_PART) {
     auto& part = *std::ranges::find(*job.mutable_parts(), request.part().index(), &proto::ImportPart::index);

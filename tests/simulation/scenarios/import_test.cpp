@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <set>
 
@@ -31,6 +33,20 @@ class ImportTest : public Scenario {
     Result<RowTotals> totals = co_await importers_[index].stage_sorted_run(0, rows);
     CO_RETURN_IF_ERROR(totals);
     CO_RETURN_IF_ERROR(co_await importers_[index].finish_part(*totals));
+    co_return {};
+  }
+
+  // Stages `run_count` runs of part 0 in turn, whose key ranges all overlap.
+  Future<void> stage_overlapping_runs(int run_count) {
+    RowTotals part_totals;
+    for (int run_number = 0; run_number < run_count; ++run_number) {
+      std::string rows;
+      for (const char letter : {'a', 'z'}) append_row(rows, fmt::format("p/{}{}", letter, run_number), "imported");
+      Result<RowTotals> totals = co_await importers_.front().stage_sorted_run(run_number, rows);
+      CO_RETURN_IF_ERROR(totals);
+      part_totals += *totals;
+    }
+    CO_RETURN_IF_ERROR(co_await importers_.front().finish_part(part_totals));
     co_return {};
   }
 
@@ -105,6 +121,41 @@ TEST_F(ImportTest, AbsentReplicaCopiesPublishedRowsBeforeItServesThem) {
   auto snapshot = require_value(wait_for(database_->snapshot({.allow_stale = true})));
   EXPECT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
   EXPECT_GE(snapshot.get_version(), version);
+}
+
+TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
+  begin_parts(3, 1);
+  DelayDistribution& latency = get_table(0).disk.get_faults().sync_latency;
+  const DelayDistribution normal_latency = std::exchange(latency, {.minimum = 500ms, .maximum = 500ms});
+  const Duration start_time = get_time();
+  require_value(wait_for(stage_overlapping_runs(200)));
+  require_value(publish_job());
+  // At the speed of the slow replica, it would take 100 s.
+  EXPECT_LT(get_time() - start_time, 15s);
+  latency = normal_latency;
+  run_for(10s);
+  for (const int index : {1, 2}) get_cluster().kill_process(get_table(index));
+  auto snapshot = require_value(wait_for(database_->snapshot({.allow_stale = true})));
+  EXPECT_EQ(require_value(wait_for(snapshot.get("p/z199"))), "imported");
+}
+
+TEST_F(ImportTest, KeepsReplicasThatAreEquallySlow) {
+  begin_parts(3, 1);
+  for (Machine& table : get_cluster().get_tables()) {
+    table.disk.get_faults().sync_latency = {.minimum = 50ms, .maximum = 200ms};
+  }
+  require_value(wait_for(stage_overlapping_runs(100)));
+  for (const Machine& table : get_cluster().get_tables()) EXPECT_GE(table.rows.staged_files.size(), 100);
+  require_value(publish_job());
+}
+
+// Expected to fail: a replica merges the files of a shard only once all parts are staged.
+TEST_F(ImportTest, ExpectedFailureBoundsFileCountOfUnsortedInput) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_overlapping_runs(300)));
+  run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_table(0).rows.staged_files.size(), 150), "staged_files");
+  require_value(publish_job());
 }
 
 TEST_F(ImportTest, UnflushedPublicationSurvivesPowerLoss) {
