@@ -31,6 +31,14 @@ bool serves_current_reads(const TableState& table) {
   return !table.shard->has_error() || decode_error(table.shard->error()).code == ErrorCode::out_of_space;
 }
 
+// Whether a running replica still holds the shard, so that a forced drain would discard rows.
+bool has_running_holder(const ClusterState& state, int shard_index) {
+  return std::ranges::any_of(state.topology.shards(shard_index).replicas(), [&](const std::string& name) {
+    const auto& status = state.tables.at(name).shard;
+    return status && find_held_bytes(*status, state.topology, shard_index);
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> list_readable_replicas(const ClusterState& state, int shard_index) {
@@ -62,11 +70,14 @@ void add_range_problems(const ClusterState& state, std::vector<Problem>& problem
     const std::size_t readable_count = list_readable_replicas(state, index).size();
     if (readable_count > 0 && std::cmp_less(readable_count, shard.replicas_size())) ++degraded_counts[readable_count];
     if (shard.is_lost() || readable_count > 0) continue;
+    const std::string_view remedy =
+        has_running_holder(state, index)
+            ? "A running replica still holds its rows. Resolve the problem of that server, or start the others"
+            : "Start one of them, or if all their disks are lost, run `tillerkv drain --force` for each";
     problems.push_back(
         {ProblemKind::unreadable_shard, "",
-         fmt::format("a shard has no readable replica: {} on {}. Start one of them, or if all their disks are "
-                     "lost, run `tillerkv drain --force` for each",
-                     quote_range(get_shard_range(state.topology, index)), fmt::join(shard.replicas(), ", "))});
+         fmt::format("a shard has no readable replica: {} on {}. {}",
+                     quote_range(get_shard_range(state.topology, index)), fmt::join(shard.replicas(), ", "), remedy)});
   }
   for (const auto& [readable_count, shard_count] : degraded_counts) {
     problems.push_back(

@@ -50,6 +50,16 @@ TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
   EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("node node:1"))));
 }
 
+TEST(DiagnosisTest, SuggestsForcedDrainOnlyIfNoRunningReplicaHoldsShard) {
+  ClusterState state = make_healthy_state();
+  for (const char* name : {"a", "b"}) state.tables[name].shard = make_error(ErrorCode::unavailable, "refused");
+  state.tables["c"].shard->mutable_error()->set_code(std::to_underlying(ErrorCode::corruption));
+  EXPECT_THAT(list_problems(state), Contains(HasSubstr("still holds its rows")));
+  EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("--force"))));
+  state.tables["c"].shard->mutable_shards(0)->clear_readable_from();
+  EXPECT_THAT(list_problems(state), Contains(HasSubstr("drain --force")));
+}
+
 TEST(DiagnosisTest, ReportsStalledFlush) {
   ClusterState state = make_healthy_state();
   state.tables["b"].shard->set_is_flush_stalled(true);
