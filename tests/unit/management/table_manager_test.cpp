@@ -1,6 +1,7 @@
 #include "table/placement/table_manager.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -200,6 +201,22 @@ TEST_F(TableManagerTest, ThrottlesOnFailingStoresAndNamesTheError) {
   EXPECT_THAT(manager_.get_throttle_reason(), HasSubstr("no space left"));
   servers_[1].records_per_step = 1000;
   EXPECT_GE(run_steps(100), 980);
+}
+
+// Expected to fail: the full replica is the second-best one, although one full disk of three refuses no commit.
+TEST(CommitThrottleTest, ExpectedFailureIgnoresFullReplicaWhileAnotherIsDown) {
+  constexpr std::int64_t kMaxLagBytes = 32 << 20;
+  const LogSizeHistory history({1, 0}, 1, kMaxLagBytes);
+  proto::Topology topology;
+  proto::Shard& shard = *topology.add_shards();
+  for (const char* name : {"down", "full", "working"}) shard.add_replicas(name);
+  CommitThrottle throttle(history, kMaxLagBytes);
+  throttle.set_topology(topology);
+  throttle.record_progress("full", 1, 0, Instant(), 0);
+  throttle.record_progress("working", 1, 0, Instant(), 1 << 30);
+  const std::int64_t limit_offset = throttle.compute_limit().value_or(CommitThrottle::Limit{}).offset;
+  EXPECT_GT(limit_offset, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(limit_offset, kMaxLagBytes), "limit_offset");
 }
 
 TEST(CommitThrottleTest, LimitsLagToSpaceCreditOfSecondBestReplica) {

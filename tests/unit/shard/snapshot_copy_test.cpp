@@ -1,5 +1,6 @@
 // Which snapshots a copy holds, and what they cost its source.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -347,6 +348,23 @@ TEST_P(ReadAcrossCopiesTest, ServesVersionThatEachReplicaLacksForOtherKeys) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Merges, ReadAcrossCopiesTest, testing::Bool());
+
+// Expected to fail: a copy starts at the oldest pinned version, and is durable only with all later writes.
+TEST(SnapshotRebuildTest, ExpectedFailureCopiesNewestRowsBeforePinnedHistory) {
+  constexpr std::size_t kValueBytes = 1000;
+  ShardOptions options = get_test_options();
+  options.pin_duration = 60s;
+  ShardCluster cluster({{"", "abc"}}, options);
+  const Version version = cluster.commit_rows(1, "pinned");
+  cluster.run_commits(500ms);
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+  for (int count = 0; count < 500; ++count) cluster.commit_rows(1, std::string(kValueBytes, 'v'));
+  cluster.run_commits(3 * options.version_retention);
+  cluster.stop_server('c');
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster.get_server('d').status.copied_bytes(), 100 * kValueBytes), "copied_bytes");
+}
 
 }  // namespace
 }  // namespace tillerkv
