@@ -98,7 +98,15 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     return {};
   }
 
-  std::optional<Error> get_space_error() const override { return durable_state_.space_error; }
+  std::optional<Error> get_space_error() const override {
+    if (get_space_credit() == 0) return format_error(ErrorCode::out_of_space, "the space credit is 0");
+    return durable_state_.space_error;
+  }
+
+  std::optional<std::uint64_t> get_space_credit() const override {
+    const std::lock_guard lock(mutex_);
+    return durable_state_.space_credit;
+  }
 
   std::string get_durable_metadata() const override {
     const std::lock_guard lock(mutex_);
@@ -329,6 +337,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
 
   void apply_entries(std::span<const VersionedMutations> entries, std::string_view metadata) {
     for (const auto& entry : entries) {
+      if (auto& credit = durable_state_.space_credit) *credit -= std::min(*credit, entry.mutations.size());
       if (!entry.mutations.empty()) CHECK_LE(state_.gc_watermark, entry.version);
       CHECK(
           visit_mutations(entry.mutations, [&](const Mutation& mutation) { apply_mutation(mutation, entry.version); }));

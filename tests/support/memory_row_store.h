@@ -24,6 +24,7 @@ struct MemoryRowState {
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
   std::optional<Error> space_error;
+  std::optional<std::uint64_t> space_credit;  // Writes consume it. Absent: the disk has no limit.
   bool can_reopen_files = true;
   bool should_restore = false;
   std::map<std::uint64_t, std::string> saved_records;            // By last index.
