@@ -65,6 +65,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Starvation on a hot key](hot-keys.md)
 - [Identity of disks, clusters and histories](identity.md)
 - [Import and restore without the leader](import.md)
+- [Purging cleared values](purge.md)
 - [Joint consensus for the log members](joint-consensus.md)
 - [Large requests](large-requests.md)
 - [The leader's link](leader-link.md)

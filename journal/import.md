@@ -96,3 +96,11 @@ With 96 loader threads and one of six servers paused 70% of the time, 1.2 GB loa
 
 Input in random order gives each shard one file for each block, and the replica merges them in one pass on one thread. For terabytes that is tens of thousands
 of small files for each shard. Merging during the staging would bound it.
+
+## A slow replica
+
+One starved server held back [the load of 3 TB](size-tests.md). Each reply to a file now says how long each replica took. An importer reports a server that, for 10 s,
+takes four times as long as the others for most files, and the job then treats it like an absent one. In the simulator, 200 files with one replica at 500 ms for
+each sync are published in under 15 s; at that replica's speed they would take 100 s. It has not run on separate machines.
+
+Letting each file proceed with any two replicas was rejected: no replica would be sure to hold all files of a shard, which the comparison of sums relies on.
