@@ -149,3 +149,67 @@ loop.run_until_complete(asyncio.sleep(0))
 """
     )
     assert "the exit left 3 calls of run unfinished" in result.stderr
+
+
+ASYNCIO_EXIT_SCRIPT = """
+import asyncio, signal, sys, tillerkv.aio
+
+async def increment(tx):
+    await tx.get(b"~uncached")
+    tx.add(b"count", 1)
+
+async def fail_after_cancellation(tx):
+    while not asyncio.current_task().cancelling():
+        await tx.get(b"~uncached")
+    raise LookupError("no sword")
+
+async def run_and_sleep(session, function):
+    await session.run(function, timeout=100)
+    await asyncio.sleep(3600)
+
+async def main():
+    global tasks
+    session = await tillerkv.aio.connect("{addresses}").open_session({client_id!r}, cache_ranges={cache_ranges!r})
+    tasks = [asyncio.create_task(run_and_sleep(session, function)) for function in [increment] * 20 + [{last_function}]]
+    await asyncio.sleep(0)
+    if {has_signal}:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))
+        asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGTERM)
+        await asyncio.sleep(3600)
+
+asyncio.run(main())
+"""
+
+
+@parametrize_cache
+@pytest.mark.parametrize("has_signal", [False, True], ids=["return", "signal"])
+@pytest.mark.parametrize("last_function", ["", "fail_after_cancellation"])
+def test_end_of_asyncio_run_finishes_started_runs(
+    db, shared_cluster, client_id, cache_ranges, has_signal, last_function
+):
+    result = run_script(
+        ASYNCIO_EXIT_SCRIPT.format(
+            addresses=shared_cluster.addresses,
+            client_id=client_id,
+            cache_ranges=cache_ranges,
+            has_signal=has_signal,
+            last_function=last_function,
+        )
+    )
+    assert result.returncode == (3 if has_signal else 0), result.stderr
+    assert result.stderr.count("LookupError: no sword") == 1 if last_function else result.stderr == ""
+    assert db.snapshot().get(b"count") == (20).to_bytes(8, "little")
+
+
+def test_end_of_asyncio_run_reports_a_function_that_it_cancels(db, shared_cluster, client_id):
+    result = run_script(
+        ASYNCIO_EXIT_SCRIPT.format(
+            addresses=shared_cluster.addresses,
+            client_id=client_id,
+            cache_ranges=[],
+            has_signal=True,
+            last_function="lambda tx: asyncio.sleep(3600, tx.add(b'count', 1))",
+        )
+    )
+    assert result.stderr.count("a call of run failed during the shutdown") == 1, result.stderr
+    assert db.snapshot().get(b"count") == (20).to_bytes(8, "little")

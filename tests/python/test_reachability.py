@@ -11,6 +11,7 @@ import logging.handlers
 import unittest.mock
 import weakref
 
+import anyio
 import pytest
 
 import tillerkv
@@ -357,6 +358,41 @@ def test_correct_function_commits(db, shared_cluster, start_call, use_transactio
         await use_transaction(tx)
 
     run_with_database(shared_cluster, lambda database: start_call(database, debit_account))
+    assert db.snapshot().get(b"debit") is not None
+
+
+async def store_attribute_error(tx):
+    try:
+        Account(tx).missing_attribute
+    except AttributeError as error:
+        stored_objects.append(error)
+
+
+async def write_in_anyio_thread(tx):
+    await anyio.to_thread.run_sync(add_credit, tx)
+
+
+@pytest.mark.parametrize("use_transaction", [store_attribute_error, write_in_anyio_thread])
+@pytest.mark.parametrize(
+    "has_proxy",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                raises=tillerkv.InvalidArgumentError,
+                strict=True,
+                reason="AttributeError.obj and the variables of an idle worker are not frames of ended calls",
+            ),
+        ),
+    ],
+)
+def test_unused_reference_in_a_library_object_allows_the_commit(db, shared_cluster, use_transaction, has_proxy):
+    async def debit_account(tx):
+        tx.add(b"debit", -1)
+        await use_transaction(weakref.proxy(tx) if has_proxy else tx)
+
+    run_with_database(shared_cluster, lambda database: database.run(debit_account))
     assert db.snapshot().get(b"debit") is not None
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import contextlib
+import inspect
 import logging
 import os
 import threading
@@ -62,6 +63,13 @@ class ActiveRun:
             self.outcome = _UNKNOWN
         object.__setattr__(exception, _ATTRIBUTE, self)  # An exception may be a frozen dataclass.
 
+    def report_failure(self, error: BaseException) -> None:
+        """Logs a run that has ended with `error` during a shutdown, unless it has committed."""
+        if not self.outcome.is_committed:
+            logging.getLogger("tillerkv").error(
+                "a call of run failed during the shutdown of its event loop: %s", self.outcome, exc_info=error
+            )
+
 
 # The run that started last, unless another was active at that time.
 _sole_run: list[ActiveRun | None] = [None]
@@ -75,6 +83,13 @@ def _report_active_runs() -> None:
     """Their functions need an event loop that has stopped, or a daemon thread, for which an exit does not wait."""
     if run_count := len(ActiveRun._active_runs):
         logging.getLogger("tillerkv").error("the exit left %d calls of run unfinished; wait for them first", run_count)
+
+
+def is_runner_closing() -> bool:
+    """True while the end of `asyncio.run` waits for the tasks that it has cancelled."""
+    return any(
+        frame.f_code is asyncio.Runner.close.__code__ for frame, _ in traceback.walk_stack(inspect.currentframe())
+    )
 
 
 def _get_caller_id() -> int:

@@ -2,6 +2,7 @@
 
 Cancellation stops the wait. A commit that has been submitted continues, and is applied at most once; awaiting
 `commit` on the same transaction again returns its result. For `run`, pass a `tillerkv.RunRecord`.
+The end of `asyncio.run` cancels every task, but a `run` that is waiting for this library finishes first.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from . import _common, _native, _ownership, _reachability
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
-from ._interruption import ActiveRun
+from ._interruption import ActiveRun, is_runner_closing
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
 
@@ -42,12 +43,12 @@ class _Waiters:
         self.futures: dict[int, asyncio.Future[None]] = {}
         self.callbacks: dict[int, Callable[[], None]] = {}
         # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
-        self.running_calls: set[_CachedCall] = set()
+        self.running_calls: set[_RunCall] = set()
         self._has_timer = False
         # The reader must not keep the context of the current task, whose variables may hold a transaction.
         contextvars.Context().run(loop.add_reader, self.queue.get_descriptor(), self.wake_tasks)
 
-    def add_running_call(self, loop: asyncio.AbstractEventLoop, call: "_CachedCall") -> None:
+    def add_running_call(self, loop: asyncio.AbstractEventLoop, call: "_RunCall") -> None:
         self.running_calls.add(call)
         if not self._has_timer:
             self._has_timer = True
@@ -90,19 +91,31 @@ def _get_waiters(loop: asyncio.AbstractEventLoop) -> _Waiters:
     return waiters
 
 
-async def _wait_for(operation: "_native.Operation[_T]", keeps_order: bool = False) -> _T:
-    """With `keeps_order`, returns only after the tasks whose operations ended earlier have resumed."""
+async def _wait_for(
+    operation: "_native.Operation[_T]", call: "_RunCall | None" = None, keeps_order: bool = False
+) -> _T:
+    """`call` is the run that `operation` belongs to.
+
+    With `keeps_order`, returns only after the tasks whose operations ended earlier have resumed.
+    """
     if not keeps_order and operation.is_finished():
         return operation.wait()
     loop = asyncio.get_running_loop()
     waiters = _get_waiters(loop)
     token = next(waiters.tokens)
     if operation.subscribe(waiters.queue, token):
-        future = waiters.futures[token] = loop.create_future()
-        try:
-            await future
-        finally:
-            del waiters.futures[token]
+        while True:
+            future = waiters.futures[token] = loop.create_future()
+            try:
+                await future
+                break
+            except asyncio.CancelledError:
+                if call is None or not call.defer_cancellation():
+                    raise
+                if operation.is_finished():
+                    break
+            finally:
+                del waiters.futures[token]
     elif keeps_order:
         waiters.wake_tasks()
         await asyncio.sleep(0)
@@ -115,7 +128,7 @@ async def _start_created_tasks() -> None:
         await asyncio.sleep(0)
 
 
-class _CachedCall:
+class _RunCall:
     """A `run`. If it ends inside a `with` block, as at its timeout, the block is cancelled."""
 
     __slots__ = (
@@ -126,13 +139,21 @@ class _CachedCall:
         "_has_cancelled_task",
         "_cancel_count",
         "_was_cancelled_before",
+        "has_deferred_cancellation",
     )
 
     def __init__(self, attempt: _native.Transaction) -> None:
         self._attempt = attempt
         self._run_end: _native.Operation[None] | None = None
         self._task: asyncio.Task[Any] | None = None
-        self._has_cancelled_task = self._was_cancelled_before = False
+        self._has_cancelled_task = self._was_cancelled_before = self.has_deferred_cancellation = False
+
+    def defer_cancellation(self) -> bool:
+        """Returns True if the run continues after the current cancellation, and raises it when it has ended."""
+        if self._has_cancelled_task or not is_runner_closing():
+            return False
+        self.has_deferred_cancellation = True
+        return True
 
     def get_run_end(self) -> "_native.Operation[None]":
         if self._run_end is None:
@@ -269,18 +290,18 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count", "_first_id")
+    __slots__ = ("_call_order", "_run_call", "_pending_read_count", "_first_id")
 
     def __init__(
         self,
         database: _native.Database,
         transaction: _native.Transaction,
         call_order: _CallOrder,
-        is_run_attempt: bool,
+        run_call: _RunCall | None,
     ) -> None:
         super().__init__(database, transaction)
         self._call_order = call_order
-        self._is_run_attempt = is_run_attempt
+        self._run_call = run_call
         # Unlike the C++ client's count, this includes the reads whose tasks have yet to receive the result.
         self._pending_read_count = 0
         # `client_id` and `sequence` of the first call of `commit`, whose coroutine may never start.
@@ -298,7 +319,7 @@ class Transaction(_Reader, _common.TransactionBase):
     ) -> int:
         skipped_id = None if self._was_commit_called or self._first_id == (client_id, sequence) else self._first_id
         self._was_commit_called = True
-        self._has_ended |= not self._is_run_attempt
+        self._has_ended |= self._run_call is None
         self._check_reads()
         try:
             await self._call_order.defer_call()  # Lets a task that has just been created start its read.
@@ -334,13 +355,13 @@ class Transaction(_Reader, _common.TransactionBase):
     async def _await_read(self, start_read: Callable[[_native.Reader], "_native.Operation[_T]"]) -> _T:
         self._pending_read_count += 1
         try:
-            return await _wait_for(start_read(self._start_call()))
+            return await _wait_for(start_read(self._start_call()), self._run_call)
         except Exception as error:
             self._record_error(error)
             raise
         except asyncio.CancelledError:
             # Otherwise the result of `run` would depend on whether the read ends before the function does.
-            if self._is_run_attempt:
+            if self._run_call is not None:
                 self._transaction.invalidate("a read was cancelled inside run")
             raise
         finally:
@@ -353,7 +374,7 @@ class _TransactionSource(_common.SourceBase):
 
     def begin(self, timeout: float = DEFAULT_TIMEOUT, *, allow_stale: bool = False) -> Transaction:
         transaction = self._source.begin(timeout, allow_stale)
-        return Transaction(self._database, transaction, self._call_order, is_run_attempt=False)
+        return Transaction(self._database, transaction, self._call_order, run_call=None)
 
     @overload
     async def run(
@@ -379,33 +400,41 @@ class _TransactionSource(_common.SourceBase):
         record: RunRecord | None = None,
     ) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
-        attempt, run = None, ActiveRun()
+        attempt, call, run = None, None, ActiveRun()
         try:
             if self._call_order.deferred_call_count:
                 await self._call_order.defer_call()
             attempt = self._source.begin_run(timeout)
             if record is not None:
                 attach_record(record, attempt)
-            call = _CachedCall(attempt)
+            call = _RunCall(attempt)
             if self._is_cached:
-                await _wait_for(attempt.wait_for_turn())
+                await _wait_for(attempt.wait_for_turn(), call)
             while True:
                 try:
                     result: _T = await self._call_function(fn, attempt, call)
                 except Exception:
-                    next_attempt = await _wait_for(attempt.finish_attempt(True), keeps_order=self._is_cached)
+                    next_attempt = await _wait_for(attempt.finish_attempt(True), call, self._is_cached)
                     if next_attempt is None:
                         raise
                 else:
-                    next_attempt = await _wait_for(attempt.finish_attempt(False), keeps_order=self._is_cached)
+                    next_attempt = await _wait_for(attempt.finish_attempt(False), call, self._is_cached)
                     if next_attempt is None:
+                        if call.has_deferred_cancellation:
+                            raise asyncio.CancelledError
                         return result
                 attempt = next_attempt
         except BaseException as error:
             if attempt is not None:
                 attempt.abandon_run()
+            if isinstance(error, Exception) and call is not None and call.has_deferred_cancellation:
+                run.interrupt_run(attempt, cancellation := asyncio.CancelledError())
+                run.report_failure(error)
+                raise cancellation
             if not isinstance(error, (Exception, GeneratorExit)):
                 run.interrupt_run(attempt, error)
+                if isinstance(error, SystemExit) or is_runner_closing():
+                    run.report_failure(error)
             raise
         finally:
             run.finish_run()
@@ -422,7 +451,7 @@ class _TransactionSource(_common.SourceBase):
         """Claims up to `concurrency` messages together, and handles them concurrently."""
 
         async def call_handler(claim: bytes, tx: Transaction) -> object:
-            fields = await _wait_for(consumer.take_message(tx._transaction, claim))
+            fields = await _wait_for(consumer.take_message(tx._transaction, claim), tx._run_call)
             result = fields and handler(tx, _common.Message(*fields))
             return await result if inspect.isawaitable(result) else result
 
@@ -443,9 +472,9 @@ class _TransactionSource(_common.SourceBase):
             consumer.stop_claims()
 
     async def _call_function(
-        self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall
+        self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _RunCall
     ) -> _T:
-        transaction = Transaction(self._database, attempt, self._call_order, is_run_attempt=True)
+        transaction = Transaction(self._database, attempt, self._call_order, call)
         with call:
             result: Any = fn(transaction)
             if inspect.isawaitable(result):
@@ -648,12 +677,13 @@ class Database(_TransactionSource, _common.DatabaseBase):
         return await _wait_for(_native.list_sessions(self._database, lease_id, part_index, part_count, timeout))
 
     async def close(self, timeout: float = math.inf) -> None:
-        """Cancellation ends the wait for the earlier calls, as `timeout` does."""
+        """Cancellation ends the wait for the earlier calls, as `timeout` does, except at the end of `asyncio.run`."""
         try:
             await _start_created_tasks()
             await _wait_for(self._database.finish_calls(timeout), keeps_order=True)
         except asyncio.CancelledError:
-            self._database.close()
+            if not is_runner_closing():
+                self._database.close()
             raise
         self._database.close()
 
