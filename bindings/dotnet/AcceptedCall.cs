@@ -38,7 +38,7 @@ internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
 
     private async Task TrackCall(Database database, Func<Task<T>> start)
     {
-        ProcessExit.AddPendingCalls(1);
+        var counter = ProcessExit.AddCall();
         try
         {
             await (call = start()).ConfigureAwait(false);
@@ -48,7 +48,7 @@ internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
             call ??= Task.FromException<T>(error);
             failure = new(error);
         }
-        ProcessExit.AddPendingCalls(-1);
+        ProcessExit.RemoveCall(counter);
         // The exit finds only the databases that are reachable.
         GC.KeepAlive(database);
     }

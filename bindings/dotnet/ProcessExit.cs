@@ -1,5 +1,6 @@
 using System.Collections.Concurrent;
 using System.Runtime.CompilerServices;
+using System.Runtime.InteropServices;
 using System.Runtime.Loader;
 
 namespace TillerKv;
@@ -11,12 +12,15 @@ internal static class ProcessExit
     private const int MaxExitReportCount = 20;
     // After the close, a call is pending only until the thread pool delivers its result, or if its function never ends.
     private static readonly TimeSpan DeliveryTimeout = TimeSpan.FromSeconds(5);
+    // A call may be waiting for a cancellation by the application's handler of Ctrl-C, which can follow this class's.
+    private static readonly TimeSpan InterruptIdleTimeout = TimeSpan.FromSeconds(5);
 
     private static readonly ConditionalWeakTable<Database, object?> Databases = [];
     // The errors of accepted calls, which may end in a task of the application. Each value refers to its key.
     private static readonly ConditionalWeakTable<Exception, WeakReference> CallErrors = [];
     private static readonly ConcurrentDictionary<object, Exception> UnseenErrors = [];
-    private static int pendingCallCount;
+    private static readonly CallCounter PendingCalls = new();
+    private static volatile CallCounter callsSinceInterrupt = new();
     private static int reportCount;
     private static volatile bool isExiting;
 
@@ -24,6 +28,8 @@ internal static class ProcessExit
     {
         // Unloading precedes ProcessExit, so this handler follows those of the application, which may use a database.
         AssemblyLoadContext.Default.Unloading += _ => AppDomain.CurrentDomain.ProcessExit += (_, _) => FinishCalls();
+        // The finalizer of a registration would remove its handler.
+        GCHandle.Alloc(PosixSignalRegistration.Create(PosixSignal.SIGINT, HandleInterrupt));
         TaskScheduler.UnobservedTaskException += (_, arguments) =>
         {
             foreach (var error in arguments.Exception.InnerExceptions) ReportFailedTask(error);
@@ -31,7 +37,21 @@ internal static class ProcessExit
     }
 
     public static void AddDatabase(Database database) => Databases.Add(database, null);
-    public static void AddPendingCalls(int count) => Interlocked.Add(ref pendingCallCount, count);
+
+    /// <summary>Returns the argument for <see cref="RemoveCall"/>.</summary>
+    public static CallCounter AddCall()
+    {
+        var counter = callsSinceInterrupt;
+        counter.AddCalls(1);
+        PendingCalls.AddCalls(1);
+        return counter;
+    }
+
+    public static void RemoveCall(CallCounter counter)
+    {
+        PendingCalls.AddCalls(-1);
+        counter.AddCalls(-1);
+    }
 
     public static void LogError(string context, Exception error) =>
         Console.Error.WriteLine($"tillerkv: {context}: {error.ToString().ReplaceLineEndings("\n  ")}");
@@ -63,14 +83,30 @@ internal static class ProcessExit
         }
     }
 
+    private static TimeoutException CreateUnfinishedError(CallCounter calls) =>
+        new($"{calls.Count} calls have not ended");
+
+    // Unless a handler cancels it, Ctrl-C ends the process without ProcessExit. A later handler may still do so, and
+    // therefore this one closes no database.
+    private static void HandleInterrupt(PosixSignalContext context)
+    {
+        if (context.Cancel) return;
+        var earlierCalls = Interlocked.Exchange(ref callsSinceInterrupt, new());
+        if (!earlierCalls.WaitUntilZero(InterruptIdleTimeout))
+        {
+            LogError("Ctrl-C left calls unfinished", CreateUnfinishedError(earlierCalls));
+        }
+        foreach (var error in UnseenErrors.Values) LogError("at Ctrl-C, nobody has awaited a failed call", error);
+        ReportFailedTasks();
+    }
+
     private static void FinishCalls()
     {
         isExiting = true;
         foreach (var (database, _) in Databases) database.Dispose();
-        if (!SpinWait.SpinUntil(() => Volatile.Read(ref pendingCallCount) == 0, DeliveryTimeout))
+        if (!PendingCalls.WaitUntilZero(DeliveryTimeout))
         {
-            ReportFailure(
-                "the exit left calls unfinished", new TimeoutException($"{pendingCallCount} calls have not ended"));
+            ReportFailure("the exit left calls unfinished", CreateUnfinishedError(PendingCalls));
         }
         foreach (var key in UnseenErrors.Keys) ReportIfUnseen(key);
         ReportFailedTasks();

@@ -47,13 +47,21 @@ public class Reader
     {
         var reader = Core.BeginCall(range.Begin, range.End);
         using var pages = tillerkv_iterate_range(reader, range.Begin, range.End, reverse, IsSnapshot).TakeHandle();
-        while (true)
+        Core.AddEnumerations(1);
+        try
         {
-            var page = Core.AwaitRead(
-                tillerkv_read_page(pages), result => result.Elements.CopyRows(), cancellationToken);
-            var rows = await page.ConfigureAwait(false);
-            if (rows.Length == 0) yield break;
-            foreach (var row in rows) yield return row;
+            while (true)
+            {
+                var page = Core.AwaitRead(
+                    tillerkv_read_page(pages), result => result.Elements.CopyRows(), cancellationToken);
+                var rows = await page.ConfigureAwait(false);
+                if (rows.Length == 0) yield break;
+                foreach (var row in rows) yield return row;
+            }
+        }
+        finally
+        {
+            Core.AddEnumerations(-1);
         }
     }
 

@@ -2,16 +2,31 @@ namespace TillerKv;
 
 /// <summary>The handle of a transaction or a snapshot, with the checks of each call on it.</summary>
 /// <param name="handle">Released by the owner of this object.</param>
-/// <param name="runToken">Cancels the reads that have no token of their own.</param>
-internal sealed class ReaderCore(NativeHandle handle, CancellationToken runToken)
+/// <param name="run">Set only for an attempt of RunAsync.</param>
+internal sealed class ReaderCore(NativeHandle handle, RunState? run)
 {
+    private const string LateCallMessage =
+        "the transaction was used after the function of RunAsync had ended: await every task";
+
+    private int enumerationCount;
     private volatile bool hasFunctionSucceeded;
 
     public NativeHandle Handle => handle;
 
     public static byte[]? CopyValue(NativeResult result) => result.GetElement<NativeBytes>().CopyOptionalBytes();
 
-    public void RecordFunctionSuccess() => hasFunctionSucceeded = true;
+    public void AddEnumerations(int delta) => Interlocked.Add(ref enumerationCount, delta);
+
+    /// <summary>Makes the commit fail if a task is known to outlive the function.</summary>
+    public void RecordFunctionSuccess()
+    {
+        hasFunctionSucceeded = true;
+        if (run!.HasLateCall) tillerkv_invalidate_transaction(handle, LateCallMessage);
+        if (Volatile.Read(ref enumerationCount) > 0)
+        {
+            tillerkv_invalidate_transaction(handle, "IterateRangeAsync outlived the function: await every task");
+        }
+    }
 
     public NativeHandle BeginCall(Bytes argument) => BeginCall(argument.IsValid);
     public NativeHandle BeginCall(Bytes first, Bytes second) => BeginCall(first.IsValid && second.IsValid);
@@ -23,9 +38,15 @@ internal sealed class ReaderCore(NativeHandle handle, CancellationToken runToken
     {
         if (hasFunctionSucceeded)
         {
-            var error = new TillerKvException(
-                ErrorCode.InvalidArgument,
-                "the transaction was used after the function of RunAsync had ended: await every task");
+            run!.HasLateCall = true;
+            try
+            {
+                tillerkv_invalidate_transaction(handle, LateCallMessage); // No effect once the commit has started.
+            }
+            catch (ObjectDisposedException)
+            {
+            }
+            var error = new TillerKvException(ErrorCode.InvalidArgument, LateCallMessage);
             // Nobody awaits the task that gets this exception.
             Console.Error.WriteLine($"tillerkv: {error.Message}\n{Environment.StackTrace}");
             throw error;
@@ -59,7 +80,7 @@ internal sealed class ReaderCore(NativeHandle handle, CancellationToken runToken
 
     public Task<T> AwaitRead<T>(
         NativeFuture future, Func<NativeResult, T> convert, CancellationToken cancellationToken) =>
-        future.TakeResultAsync(convert, cancellationToken.CanBeCanceled ? cancellationToken : runToken);
+        future.TakeResultAsync(convert, cancellationToken.CanBeCanceled ? cancellationToken : run?.Token ?? default);
 
     private static NativeRange CopyRange(Arena arena, RangeRead read)
     {

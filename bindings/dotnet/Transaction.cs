@@ -7,8 +7,8 @@ public sealed class Transaction : Reader, IDisposable
 {
     private volatile bool hasStartedCommit;
 
-    internal Transaction(NativeHandle handle, TransactionSource source, CancellationToken runToken)
-        : base(new(handle, runToken)) =>
+    internal Transaction(NativeHandle handle, TransactionSource source, RunState? run)
+        : base(new(handle, run)) =>
         Source = source;
 
     /// <summary>A view whose reads cause no conflict: the transaction commits even if they are outdated.</summary>

@@ -18,7 +18,7 @@ public abstract class TransactionSource
     /// <param name="allowStale">Saves a round trip. Reads are then provisional until the commit succeeds.</param>
     /// <param name="timeout">Bounds each call on the transaction.</param>
     public Transaction Begin(bool allowStale = false, TimeSpan? timeout = null) =>
-        new(tillerkv_begin(Handle, allowStale, timeout).TakeHandle(), this, CancellationToken.None);
+        new(tillerkv_begin(Handle, allowStale, timeout).TakeHandle(), this, run: null);
 
     /// <summary>
     /// Calls the function, commits, and repeats both after a rejection. The writes of at most one call are applied.
@@ -115,10 +115,11 @@ public abstract class TransactionSource
         cancellationToken.ThrowIfCancellationRequested();
         var step = tillerkv_begin_run(Handle, record?.Handle ?? NativeHandle.None, timeout);
         var next = await step.TakeNumberAsync(cancellationToken).ConfigureAwait(false);
+        var run = new RunState(cancellationToken);
         while (true)
         {
             using var attempt = new NativeHandle(next);
-            var tx = new Transaction(attempt, this, cancellationToken);
+            var tx = new Transaction(attempt, this, run);
             T result = default!;
             ExceptionDispatchInfo? failure = null;
             try

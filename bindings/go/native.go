@@ -13,8 +13,9 @@ import (
 // A handle releases its object when it is garbage-collected. Keep it alive during each C call that takes id.
 type handle struct {
 	id C.tillerkv_handle
-	// The allocator combines small objects without pointers, which delays their finalizers without bound.
-	_ *byte
+	// Set only for an attempt of Run. Every handle needs a pointer, because the allocator combines small objects without
+	// one, which delays their finalizers without bound.
+	attempt *attemptState
 }
 
 func newHandle(id C.tillerkv_handle) *handle {

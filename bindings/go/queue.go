@@ -28,12 +28,12 @@ func (tx *Transaction) Enqueue(queue, value []byte, options *EnqueueOptions) err
 		unixMilliseconds = C.int64_t(given.DeliverAt.Add(time.Millisecond - 1).UnixMilli())
 	}
 	messageID := viewBytes(given.MessageID)
-	return tx.checkWrite(C.tillerkv_enqueue(tx.id, viewBytes(queue), viewBytes(value), unixMilliseconds, messageID))
+	return tx.checkWrite(C.tillerkv_enqueue(tx.beginCall(), viewBytes(queue), viewBytes(value), unixMilliseconds, messageID))
 }
 
 // CancelMessage removes the pending message with messageID, if there is one.
 func (tx *Transaction) CancelMessage(queue, messageID []byte) error {
-	return tx.checkWrite(C.tillerkv_cancel_message(tx.id, viewBytes(queue), viewBytes(messageID)))
+	return tx.checkWrite(C.tillerkv_cancel_message(tx.beginCall(), viewBytes(queue), viewBytes(messageID)))
 }
 
 // A Message is the argument of a Handler.

@@ -114,9 +114,10 @@ func (s *source) runAttempts(ctx context.Context, turn future, function func(*Tr
 }
 
 type runState struct {
-	attempt  uint64 // 0 once the run has ended with err.
-	err      error
-	isCached bool
+	attempt     uint64 // 0 once the run has ended with err.
+	err         error
+	isCached    bool
+	hasLateCall atomic.Bool
 }
 
 func (run *runState) finishAttempt(hasFailed bool) future {
@@ -148,10 +149,13 @@ func (run *runState) runAttempt(ctx context.Context, function func(*Transaction)
 			_ = recover()
 		}
 	}()
-	tx := newTransaction(&handle{id: attempt})
+	tx := newTransaction(&handle{attempt, &attemptState{hasLateCall: &run.hasLateCall}})
 	run.err = function(tx)
 	hasFailed = run.err != nil
-	tx.hasStartedCommit.Store(!hasFailed)
+	if !hasFailed {
+		tx.hasStartedCommit.Store(true)
+		tx.recordFunctionSuccess()
+	}
 }
 
 // A RunRecord receives the outcome of a run, however that ends. The zero value is ready for use. Another run may use

@@ -37,52 +37,52 @@ func (tx *Transaction) WithoutConflicts() *Reader { return &Reader{rowReader{tx.
 
 // Set stores an empty value if value is nil.
 func (tx *Transaction) Set(key, value []byte) error {
-	return tx.checkWrite(C.tillerkv_set(tx.id, viewBytes(key), viewBytes(value)))
+	return tx.checkWrite(C.tillerkv_set(tx.beginCall(), viewBytes(key), viewBytes(value)))
 }
 
 // Clear removes a row.
 func (tx *Transaction) Clear(key []byte) error {
-	return tx.checkWrite(C.tillerkv_clear(tx.id, viewBytes(key)))
+	return tx.checkWrite(C.tillerkv_clear(tx.beginCall(), viewBytes(key)))
 }
 
 // ClearRange removes the rows of a range.
 func (tx *Transaction) ClearRange(keys KeyRange) error {
-	return tx.checkWrite(C.tillerkv_clear_range(tx.id, viewBytes(keys.Begin), viewBytes(keys.End)))
+	return tx.checkWrite(C.tillerkv_clear_range(tx.beginCall(), viewBytes(keys.Begin), viewBytes(keys.End)))
 }
 
 // Add adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps.
 func (tx *Transaction) Add(key []byte, delta int64) error {
-	return tx.checkWrite(C.tillerkv_add(tx.id, viewBytes(key), C.int64_t(delta)))
+	return tx.checkWrite(C.tillerkv_add(tx.beginCall(), viewBytes(key), C.int64_t(delta)))
 }
 
 // SetMax raises the integer of Add to value without reading it. An absent key takes value.
 func (tx *Transaction) SetMax(key []byte, value int64) error {
-	return tx.checkWrite(C.tillerkv_set_max(tx.id, viewBytes(key), C.int64_t(value)))
+	return tx.checkWrite(C.tillerkv_set_max(tx.beginCall(), viewBytes(key), C.int64_t(value)))
 }
 
 // SetMin lowers the integer of Add to value without reading it. An absent key takes value.
 func (tx *Transaction) SetMin(key []byte, value int64) error {
-	return tx.checkWrite(C.tillerkv_set_min(tx.id, viewBytes(key), C.int64_t(value)))
+	return tx.checkWrite(C.tillerkv_set_min(tx.beginCall(), viewBytes(key), C.int64_t(value)))
 }
 
 // SetVersionstampedKey sets key with its 8 bytes at offset replaced by the big-endian commit version.
 func (tx *Transaction) SetVersionstampedKey(key []byte, offset uint32, value []byte) error {
-	return tx.checkWrite(C.tillerkv_set_versionstamped_key(tx.id, viewBytes(key), C.uint32_t(offset), viewBytes(value)))
+	return tx.checkWrite(C.tillerkv_set_versionstamped_key(tx.beginCall(), viewBytes(key), C.uint32_t(offset), viewBytes(value)))
 }
 
 // AppendRow sets a key under prefix that sorts in commit order. Appends never conflict with each other.
 func (tx *Transaction) AppendRow(prefix, value []byte) error {
-	return tx.checkWrite(C.tillerkv_append_row(tx.id, viewBytes(prefix), viewBytes(value)))
+	return tx.checkWrite(C.tillerkv_append_row(tx.beginCall(), viewBytes(prefix), viewBytes(value)))
 }
 
 // SetAnnotation logs up to 256 bytes with the commit's writes. The last call counts.
 func (tx *Transaction) SetAnnotation(annotation []byte) error {
-	return tx.checkWrite(C.tillerkv_set_annotation(tx.id, viewBytes(annotation)))
+	return tx.checkWrite(C.tillerkv_set_annotation(tx.beginCall(), viewBytes(annotation)))
 }
 
 // AddReadConflictRange makes the transaction conflict as if it had read keys at its snapshot.
 func (tx *Transaction) AddReadConflictRange(keys KeyRange) error {
-	return tx.checkWrite(C.tillerkv_add_read_conflict_range(tx.id, viewBytes(keys.Begin), viewBytes(keys.End)))
+	return tx.checkWrite(C.tillerkv_add_read_conflict_range(tx.beginCall(), viewBytes(keys.Begin), viewBytes(keys.End)))
 }
 
 // Commit returns the commit version. After ErrUnknownOutcome, another call resends the same commit.

@@ -2,11 +2,13 @@
 // What is particular to C#: cancellation, unawaited tasks, garbage collection and the exit. See test_dotnet_client.py.
 using System.Diagnostics;
 using System.Runtime.CompilerServices;
+using System.Runtime.InteropServices;
 
 #pragma warning disable CA2012 // Several scenarios discard a ValueTask on purpose.
 
 internal sealed class Scenarios(string addresses)
 {
+    private static readonly TaskCompletionSource Interrupt = new(TaskCreationOptions.RunContinuationsAsynchronously);
     private readonly Database db = Database.Connect(addresses);
 
     public async Task CancelAtRandomTimes()
@@ -91,8 +93,59 @@ internal sealed class Scenarios(string addresses)
 
     public async Task WriteAfterTheFunction()
     {
-        var retained = await db.RunAsync(tx => tx);
+        var retained = await db.RunAsync(tx =>
+        {
+            AddOne(tx);
+            return tx;
+        });
         await ExpectError<TillerKvException>(() => new(ReadAndAdd(retained)));
+        await ExpectError<TillerKvException>(() => new(Task.Run(() => AddOne(retained))));
+    }
+
+    public async Task WriteToARejectedAttempt()
+    {
+        Transaction? firstAttempt = null;
+        await ExpectError<TillerKvException>(() => db.RunAsync(async tx =>
+        {
+            await ReadAndAdd(tx);
+            if ((firstAttempt ??= tx) == tx) await db.RunAsync(other => other.Set("~uncached", ""));
+            else await ExpectError<TillerKvException>(() => new(Task.Run(() => AddOne(firstAttempt))));
+        }));
+    }
+
+    public async Task LeaveEnumerationUnfinished()
+    {
+        var error = await ExpectError<TillerKvException>(() => db.RunAsync(async tx =>
+        {
+            AddOne(tx);
+            await tx.IterateRangeAsync(KeyRange.FromPrefix("count")).GetAsyncEnumerator().MoveNextAsync();
+        }));
+        Trace.Assert(error.Message.Contains("IterateRangeAsync"), error.Message);
+    }
+
+    // The functions end only after the signal. Handlers run in the order of their registration.
+    public async Task InterruptUnawaitedCalls()
+    {
+        var session = await OpenCachedSession(db);
+        _ = session.RunAsync(_ => Interrupt.Task);
+        for (var index = 0; index < 20; ++index) _ = session.RunAsync(ReadAndAdd);
+        _ = session.RunAsync(tx => tx.Clear(new byte[] { 0xff }));
+        SendInterrupt();
+        await Task.Delay(Timeout.Infinite);
+    }
+
+    public async Task CancelInterruptInALaterHandler()
+    {
+        var handled = new TaskCompletionSource(TaskCreationOptions.RunContinuationsAsynchronously);
+        using var registration = PosixSignalRegistration.Create(PosixSignal.SIGINT, context =>
+        {
+            context.Cancel = true;
+            handled.SetResult();
+        });
+        var call = db.RunAsync(_ => handled.Task);
+        SendInterrupt();
+        await call;
+        await db.RunAsync(AddOne);
     }
 
     public async Task ReturnWithUnawaitedCalls()
@@ -146,8 +199,14 @@ internal sealed class Scenarios(string addresses)
         return Task.CompletedTask;
     }
 
-    private static Task Main(string[] arguments) =>
-        (Task?)typeof(Scenarios).GetMethod(arguments[1])!.Invoke(new Scenarios(arguments[0]), []) ?? Task.CompletedTask;
+    private static Task Main(string[] arguments)
+    {
+        Console.CancelKeyPress += (_, _) => Interrupt.SetResult();
+        var scenario = typeof(Scenarios).GetMethod(arguments[1])!;
+        return (Task?)scenario.Invoke(new Scenarios(arguments[0]), []) ?? Task.CompletedTask;
+    }
+
+    private static void SendInterrupt() => Process.Start("sh", ["-c", $"kill -INT {Environment.ProcessId}"]).Dispose();
 
     [MethodImpl(MethodImplOptions.NoInlining)]
     private WeakReference StartFailingTask()

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import uuid
 
@@ -16,7 +17,8 @@ pytestmark = pytest.mark.dotnet
 @pytest.fixture
 def run_scenario(db, shared_cluster):
     def run_process(name, expected_exit_code=0, addresses=shared_cluster.addresses):
-        command = [*get_dotnet_command("Scenarios"), addresses, name]
+        # A background job inherits an ignored SIGINT.
+        command = ["env", "--default-signal=INT", *get_dotnet_command("Scenarios"), addresses, name]
         result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
         assert result.returncode == expected_exit_code, result.stderr
         return result
@@ -37,6 +39,7 @@ def test_end_of_a_cancelled_run_says_whether_it_was_applied(db, run_scenario):
     [
         ("CancelWaits", 1),
         ("MakeMistakes", 0),
+        ("LeaveEnumerationUnfinished", 0),
         ("ReturnWithUnawaitedCalls", 20),
         ("ExitWithUnawaitedCalls", 20),
         ("DisposeOnABlockedContext", 20),
@@ -51,8 +54,24 @@ def test_unawaited_read_fails_the_run(run_scenario, unused_address):
     run_scenario("LeaveReadUnawaited", addresses=unused_address)
 
 
-def test_call_after_the_function_is_reported(run_scenario):
+def test_call_after_the_commit_is_reported_and_the_earlier_writes_stand(db, run_scenario):
     assert "await every task" in run_scenario("WriteAfterTheFunction").stderr
+    assert read_count(db) == 1
+
+
+def test_late_call_before_the_commit_fails_the_run(db, run_scenario):
+    assert "await every task" in run_scenario("WriteToARejectedAttempt").stderr
+    assert read_count(db) == 0
+
+
+def test_unhandled_interrupt_finishes_started_calls_and_reports_their_failures(db, run_scenario):
+    assert run_scenario("InterruptUnawaitedCalls", -signal.SIGINT).stderr.count("system key") == 1
+    assert read_count(db) == 20
+
+
+def test_handled_interrupt_leaves_the_database_open(db, run_scenario):
+    assert "1 calls have not ended" in run_scenario("CancelInterruptInALaterHandler").stderr
+    assert read_count(db) == 1
 
 
 @pytest.mark.parametrize("name", ["LeaveFailureUnseen", "DiscardFailedTask", "CollectFailedTask"])

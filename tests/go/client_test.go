@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"log"
 	"math/rand"
 	"os"
@@ -232,14 +233,62 @@ func TestSessionOutlivesItsCollectedDatabase(t *testing.T) {
 	expectEqual(t, readCount(db), 10)
 }
 
-func TestRetainedTransactionFailsAfterItsRun(t *testing.T) {
+func TestLateCallBeforeTheCommitFailsTheRun(t *testing.T) {
+	db := connectDatabase(t)
+	log.SetOutput(io.Discard)
+	defer log.SetOutput(os.Stderr)
+	var firstAttempt *Transaction
+	expectError(t, db.Run(background, func(tx *Transaction) error {
+		requireValue(tx.Get(background, countKey))
+		if firstAttempt == nil {
+			firstAttempt = tx
+			expectError(t, db.Run(background, addOne), nil)
+		} else {
+			expectError(t, addOne(firstAttempt), ErrClosed)
+		}
+		return tx.Add(countKey, 100)
+	}), ErrInvalidArgument)
+	expectEqual(t, readCount(db), 1)
+}
+
+func TestOnlyAnOpenIteratorFailsTheRun(t *testing.T) {
+	testEachSource(t, func(t *testing.T, db *Database, run runFunction) {
+		runWithIterator := func(useIterator func(*RangeIterator)) error {
+			return run(background, func(tx *Transaction) error {
+				err := addOne(tx)
+				rows := tx.IterateRange(allKeys, nil)
+				expectEqual(t, rows.Next(background), true)
+				useIterator(rows)
+				return err
+			})
+		}
+		expectError(t, runWithIterator(func(*RangeIterator) {}), ErrInvalidArgument)
+		expectError(t, runWithIterator((*RangeIterator).Close), nil)
+		expectError(t, runWithIterator(func(rows *RangeIterator) { rows.Next(background) }), nil)
+		expectEqual(t, readCount(db), 2)
+	})
+}
+
+func TestCloseFinishesTheRunsOfOtherGoroutines(t *testing.T) {
+	db, closingDatabase := connectDatabase(t), connectDatabase(t)
+	session := openCachedSession(t, closingDatabase)
+	for index := 0; index < 20; index++ {
+		go session.ReserveRun(background, nil)(addOne)
+	}
+	expectError(t, closingDatabase.Close(), nil)
+	expectEqual(t, readCount(db), 20)
+}
+
+func TestWriteAfterTheCommitIsLoggedAndTheEarlierWritesStand(t *testing.T) {
+	db := connectDatabase(t)
 	var retained *Transaction
-	expectError(t, connectDatabase(t).Run(background, func(tx *Transaction) error { retained = tx; return nil }), nil)
+	expectError(t, db.Run(background, func(tx *Transaction) error { retained = tx; return addOne(tx) }), nil)
 	var output strings.Builder
 	log.SetOutput(&output)
 	defer log.SetOutput(os.Stderr)
 	expectError(t, addOne(retained), ErrClosed)
 	expectEqual(t, strings.Contains(output.String(), "addOne"), true)
+	expectEqual(t, readCount(db), 1)
 }
 
 func TestFailedRunCancelsItsWatches(t *testing.T) {
