@@ -11,6 +11,7 @@ from local_cluster import wait_until
 import tillerkv
 
 TIMEOUT = 60
+MAX_NAME_BYTES = 9967
 
 
 @pytest.fixture
@@ -106,6 +107,23 @@ def test_dead_letters_with_the_same_id_do_not_replace_each_other(db, source, exe
     wait_for_value(db, b"shield" + message_id)
     assert read_log(db) == [b"sword" + message_id, b"shield" + message_id]
     assert db.snapshot().get_range(b"mail", b"maim") == []
+
+
+def test_longest_name_has_a_dead_letter_queue_that_keeps_its_messages(db, executor):
+    def refuse_first_attempt(tx, message):
+        if message.attempt_count == 1:
+            raise LookupError
+        log_message(tx, message)
+
+    name = b"m" * MAX_NAME_BYTES
+    with pytest.raises(tillerkv.TooLargeError, match=f"the limit is {MAX_NAME_BYTES}"):
+        db.run(lambda tx: tx.enqueue(name + b"m", b"refused"))
+    db.run(lambda tx: tx.enqueue(name, b"sword", message_id=b"id"))
+    executor.submit(db.consume, name, refuse_first_attempt, max_attempts=1)
+    wait_until(lambda: db.snapshot().get_range(name + b"/", name + b"0"), "the move to the dead-letter queue")
+    executor.submit(db.consume, name + b"/dead", refuse_first_attempt, max_attempts=1)
+    wait_for_value(db, b"sword")
+    assert db.snapshot().get_range(b"m", b"n") == []
 
 
 def test_queue_ignores_others_whose_names_add_an_integer(db, executor):

@@ -17,10 +17,12 @@
 #include <variant>
 
 #include "client/layers/deterministic_queue.h"
+#include "client/transaction/transaction_state.h"
 #include "common/keys.h"
 #include "common/logging.h"
 #include "common/result.h"
 #include "tillerkv/database.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -33,6 +35,10 @@ constexpr std::string_view kDeadQueueSuffix = "/dead";
 constexpr std::size_t kTimeBytes = 8;
 constexpr std::size_t kCountBytes = 4;
 constexpr std::size_t kStampBytes = 12;
+// The longest name whose "t" keys are valid.
+constexpr std::size_t kMaxStoredNameBytes = kMaxKeyBytes - kSeparator.size() - 1 - kTimeBytes - kStampBytes;
+// The longest name that has a dead-letter queue. A queue with a longer one is itself such a queue, and retries forever.
+constexpr std::size_t kMaxQueueNameBytes = kMaxStoredNameBytes - kDeadQueueSuffix.size();
 // Each call of `enqueue` draws a random token, and a claim replaces it by this one.
 constexpr std::string_view kClaimToken = "claimed.";
 constexpr std::uint32_t kMaxConcurrency = 1024;
@@ -90,6 +96,9 @@ struct QueueConsumer::State {
   }
   std::uint64_t get_row_time(std::string_view key) const {
     return decode_integer(key.substr(prefix.size(), kTimeBytes));
+  }
+  bool is_exhausted(std::uint32_t attempt_count) const {
+    return attempt_count >= options.max_attempts && queue.size() <= kMaxQueueNameBytes;
   }
   std::string make_time_prefix(std::uint64_t time) const { return prefix + encode_integer(time, kTimeBytes); }
 
@@ -224,7 +233,7 @@ Future<std::optional<std::vector<std::string>>> QueueConsumer::State::claim_rows
     byte_count += 2 * key.size() + value.size() + (message ? message->value.size() : 0);
     if (!message || (message->message_id && !claimed_ids.insert(*message->message_id).second)) {
       std::ignore = transaction.clear(key);
-    } else if (message->attempt_count++ >= options.max_attempts) {
+    } else if (is_exhausted(message->attempt_count++)) {
       remove_message(transaction, key, *message);
       add_dead_letter(transaction, *message, index);
     } else {
@@ -275,6 +284,10 @@ Result<void> client::enqueue_with_token(const Transaction& transaction, std::str
 }
 
 Result<void> Transaction::enqueue(std::string_view queue, std::string_view value, const EnqueueOptions& options) const {
+  if (queue.size() > kMaxQueueNameBytes) {
+    return std::unexpected(get_state().record_invalid_call(format_error(
+        ErrorCode::too_large, "the queue name has {} bytes; the limit is {}", queue.size(), kMaxQueueNameBytes)));
+  }
   std::uint64_t token = 0;
   if (options.message_id) CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&token), sizeof(token)) == 1);
   return client::enqueue_with_token(*this, queue, value, options, token);
@@ -347,7 +360,7 @@ Future<void> QueueConsumer::release_claim(std::string_view claim) const {
     if (!message) co_return std::unexpected(std::move(message.error()));
     if (!*message) co_return {};
     const std::uint32_t count = (*message)->attempt_count;
-    const milliseconds delay = count >= state->options.max_attempts
+    const milliseconds delay = state->is_exhausted(count)
                                    ? milliseconds(0)
                                    : kFirstRetryDelay * (1 << std::min(count - 1, kMaxRetryDoublings));
     state->move_message(transaction, key, **message, state->get_unix_time() + delay.count());
