@@ -47,21 +47,13 @@ public class Reader
     {
         var reader = Core.BeginCall(range.Begin, range.End);
         using var pages = tillerkv_iterate_range(reader, range.Begin, range.End, reverse, IsSnapshot).TakeHandle();
-        Core.AddEnumerations(1);
-        try
+        while (true)
         {
-            while (true)
-            {
-                var page = Core.AwaitRead(
-                    tillerkv_read_page(pages), result => result.Elements.CopyRows(), cancellationToken);
-                var rows = await page.ConfigureAwait(false);
-                if (rows.Length == 0) yield break;
-                foreach (var row in rows) yield return row;
-            }
-        }
-        finally
-        {
-            Core.AddEnumerations(-1);
+            var page = Core.AwaitRead(
+                tillerkv_read_page(pages), result => result.Elements.CopyRows(), cancellationToken);
+            var rows = await page.ConfigureAwait(false);
+            if (rows.Length == 0) yield break;
+            foreach (var row in rows) yield return row;
         }
     }
 

@@ -8,24 +8,17 @@ internal sealed class ReaderCore(NativeHandle handle, RunState? run)
     private const string LateCallMessage =
         "the transaction was used after the function of RunAsync had ended: await every task";
 
-    private int enumerationCount;
     private volatile bool hasFunctionSucceeded;
 
     public NativeHandle Handle => handle;
 
     public static byte[]? CopyValue(NativeResult result) => result.GetElement<NativeBytes>().CopyOptionalBytes();
 
-    public void AddEnumerations(int delta) => Interlocked.Add(ref enumerationCount, delta);
-
     /// <summary>Makes the commit fail if a task is known to outlive the function.</summary>
     public void RecordFunctionSuccess()
     {
         hasFunctionSucceeded = true;
         if (run!.HasLateCall) tillerkv_invalidate_transaction(handle, LateCallMessage);
-        if (Volatile.Read(ref enumerationCount) > 0)
-        {
-            tillerkv_invalidate_transaction(handle, "IterateRangeAsync outlived the function: await every task");
-        }
     }
 
     public NativeHandle BeginCall(Bytes argument) => BeginCall(argument.IsValid);

@@ -10,7 +10,6 @@ const lateCallReason = "the transaction was used after the function of Run had r
 // An attemptState detects the goroutines that outlive one call of the function of Run.
 type attemptState struct {
 	hasFunctionSucceeded atomic.Bool
-	openIteratorCount    atomic.Int32
 	// Shared by the attempts of a run, none of which commits once it is set.
 	hasLateCall *atomic.Bool
 }
@@ -29,18 +28,9 @@ func (h *handle) beginCall() C.tillerkv_handle {
 	return h.id
 }
 
-func (h *handle) addOpenIterators(delta int32) {
-	if h.attempt != nil {
-		h.attempt.openIteratorCount.Add(delta)
-	}
-}
-
 func (h *handle) recordFunctionSuccess() {
 	h.attempt.hasFunctionSucceeded.Store(true)
 	if h.attempt.hasLateCall.Load() {
 		h.invalidateTransaction(lateCallReason)
-	}
-	if h.attempt.openIteratorCount.Load() > 0 {
-		h.invalidateTransaction("a RangeIterator outlived the function of Run: close it, and wait for every goroutine")
 	}
 }

@@ -152,7 +152,6 @@ type RangeIterator struct {
 	row           Row
 	unreadRows    []Row
 	err           error
-	isOpen        bool // Until the end of the range, an error or Close.
 }
 
 // IterateOptions are the options of IterateRange.
@@ -161,18 +160,9 @@ type IterateOptions struct{ Reverse bool }
 // IterateRange returns an iterator, whose rows may lack the writes that follow this call.
 func (r *Reader) IterateRange(keys KeyRange, options *IterateOptions) *RangeIterator {
 	isReverse := C.bool(getOptions(options).Reverse)
-	operation := C.tillerkv_iterate_range(
-		r.beginCall(), viewBytes(keys.Begin), viewBytes(keys.End), isReverse, r.isSnapshot)
+	operation := C.tillerkv_iterate_range(r.id, viewBytes(keys.Begin), viewBytes(keys.End), isReverse, r.isSnapshot)
 	pages, err := takeResult(operation, r.handle, getHandle)
-	r.addOpenIterators(1)
-	return &RangeIterator{reader: r.handle, pages: pages, err: err, isOpen: true}
-}
-
-func (it *RangeIterator) endIteration() {
-	if it.isOpen {
-		it.isOpen = false
-		it.reader.addOpenIterators(-1)
-	}
+	return &RangeIterator{reader: r.handle, pages: pages, err: err}
 }
 
 // Next advances to the next row. It returns false at the end of the range, and after an error.
@@ -181,7 +171,6 @@ func (it *RangeIterator) Next(ctx context.Context) bool {
 		it.unreadRows, it.err = awaitRead(ctx, it.reader, getRows, func() future { return C.tillerkv_read_page(it.pages.id) })
 	}
 	if len(it.unreadRows) == 0 {
-		it.endIteration()
 		return false
 	}
 	it.row, it.unreadRows = it.unreadRows[0], it.unreadRows[1:]
@@ -194,9 +183,8 @@ func (it *RangeIterator) Row() Row { return it.row }
 // Err returns the error that has ended the iteration, or nil.
 func (it *RangeIterator) Err() error { return it.err }
 
-// Close frees the rows that were read ahead. The function of Run must close an unfinished iterator.
+// Close frees the rows that were read ahead.
 func (it *RangeIterator) Close() {
-	it.endIteration()
 	if it.unreadRows = nil; it.pages != nil {
 		it.pages.releaseObject()
 	}

@@ -113,16 +113,6 @@ internal sealed class Scenarios(string addresses)
         }));
     }
 
-    public async Task LeaveEnumerationUnfinished()
-    {
-        var error = await ExpectError<TillerKvException>(() => db.RunAsync(async tx =>
-        {
-            AddOne(tx);
-            await tx.IterateRangeAsync(KeyRange.FromPrefix("count")).GetAsyncEnumerator().MoveNextAsync();
-        }));
-        Trace.Assert(error.Message.Contains("IterateRangeAsync"), error.Message);
-    }
-
     // The functions end only after the signal. Handlers run in the order of their registration.
     public async Task InterruptUnawaitedCalls()
     {

@@ -39,7 +39,6 @@ def test_end_of_a_cancelled_run_says_whether_it_was_applied(db, run_scenario):
     [
         ("CancelWaits", 1),
         ("MakeMistakes", 0),
-        ("LeaveEnumerationUnfinished", 0),
         ("ReturnWithUnawaitedCalls", 20),
         ("ExitWithUnawaitedCalls", 20),
         ("DisposeOnABlockedContext", 20),

@@ -251,24 +251,6 @@ func TestLateCallBeforeTheCommitFailsTheRun(t *testing.T) {
 	expectEqual(t, readCount(db), 1)
 }
 
-func TestOnlyAnOpenIteratorFailsTheRun(t *testing.T) {
-	testEachSource(t, func(t *testing.T, db *Database, run runFunction) {
-		runWithIterator := func(useIterator func(*RangeIterator)) error {
-			return run(background, func(tx *Transaction) error {
-				err := addOne(tx)
-				rows := tx.IterateRange(allKeys, nil)
-				expectEqual(t, rows.Next(background), true)
-				useIterator(rows)
-				return err
-			})
-		}
-		expectError(t, runWithIterator(func(*RangeIterator) {}), ErrInvalidArgument)
-		expectError(t, runWithIterator((*RangeIterator).Close), nil)
-		expectError(t, runWithIterator(func(rows *RangeIterator) { rows.Next(background) }), nil)
-		expectEqual(t, readCount(db), 2)
-	})
-}
-
 func TestCloseFinishesTheRunsOfOtherGoroutines(t *testing.T) {
 	db, closingDatabase := connectDatabase(t), connectDatabase(t)
 	session := openCachedSession(t, closingDatabase)
