@@ -452,3 +452,15 @@ Two runs with wrong suspicions used commit 6ea8889 and `--duration 120 --actor-p
 | --- | --- | --- | --- | --- | --- |
 | `--seed 2293803751 --tables 5 --table-arg=--max-suspicion-ms=2` | 564 | 847,459 | 532,776 | 31,923 | 2,391 ms |
 | `--seed 1274973685 --players 100 --faults stall-leader --table-arg=--max-suspicion-ms=1` | 1,245 | 442,721 | 295,572 | 19,140 | 254 ms |
+
+## Finding rare races
+
+Ten plain runs of pytest at about aa33399 showed one failure. Runs with random stalls found more: a preloaded `epoll_wait` that sleeps for up to 250 ms about once a second,
+and separately SIGSTOP for 0.2 to 1 s on a random server.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| A read said `range_lost` after `restore --lost-shards` had returned. | The node answered from a shard map that was older than the read's version. | The read waits for that map. A scenario withholds it, and fails without the fix. |
+| `start_cluster` could not reserve six consecutive ports. | About 30,000 sockets were in TIME_WAIT. Linux gives outgoing connections the even ports, so no run of ports was free. | Each port is reserved separately. |
+| A test lost another shard than the one that it had selected. | The leader moved that shard before the kill. | The set-up checks the shard map after the kill, and starts again if it has changed. |
+| A status lacked a server's fields. | The server replied after the command's 500 ms. | The tests wait 3 s, unless they have paused a server. |
