@@ -45,3 +45,20 @@ passed. A counter would let one blocked function delay `close` forever. `close` 
 Raising every unretrieved failure from `close` would break programs that inspect their futures after the `with` block, as they do with
 `ThreadPoolExecutor`. It raises only those of discarded futures, and in an `ExceptionGroup`, because a bare retryable error would
 invite a repetition of the whole block.
+
+## Ends that run no exit handler first
+
+**Problem.** The end of `asyncio.run` cancels every task before `atexit` runs, and an unhandled Ctrl-C in .NET raises no `ProcessExit`.
+Both dropped started runs without a message.
+
+**Decision.** A run that is cancelled while `asyncio.Runner.close` is on the stack continues, and raises the cancellation when it has
+ended. A sentinel task could detect the same, but a program that gathers `all_tasks()` would wait for it forever. A function that awaits
+other work cannot be resumed, so its run is logged.
+
+The C# handler of SIGINT cannot know whether a later handler will cancel the signal, so it closes nothing. It waits only for the earlier
+calls, and gives up after 5 s without progress, because a call may be waiting for that later handler.
+
+## Late calls in Go and C#
+
+Neither language can test reachability cheaply. A call after the function has ended invalidates its attempt, and all later attempts of
+the run. Refusing the commit for an open iterator was built and removed: the conformance suite allows an abandoned iterator in every client.
