@@ -18,6 +18,7 @@ internal static class ProcessExit
     private static readonly ConditionalWeakTable<Database, object?> Databases = [];
     // The errors of accepted calls, which may end in a task of the application. Each value refers to its key.
     private static readonly ConditionalWeakTable<Exception, WeakReference> CallErrors = [];
+    private static readonly ConditionalWeakTable<Exception, object?> LoggedErrors = [];
     private static readonly ConcurrentDictionary<object, Exception> UnseenErrors = [];
     private static readonly CallCounter PendingCalls = new();
     private static volatile CallCounter callsSinceInterrupt = new();
@@ -56,9 +57,18 @@ internal static class ProcessExit
     public static void LogError(string context, Exception error) =>
         Console.Error.WriteLine($"tillerkv: {context}: {error.ToString().ReplaceLineEndings("\n  ")}");
 
+    // The handler of Ctrl-C and a finalizer can find the same error. Neither returns before it has been written.
+    private static void LogErrorOnce(string context, Exception error)
+    {
+        lock (LoggedErrors)
+        {
+            if (LoggedErrors.TryAdd(error, null)) LogError(context, error);
+        }
+    }
+
     private static void ReportFailure(string context, Exception error)
     {
-        if (Interlocked.Increment(ref reportCount) <= MaxExitReportCount || !isExiting) LogError(context, error);
+        if (Interlocked.Increment(ref reportCount) <= MaxExitReportCount || !isExiting) LogErrorOnce(context, error);
     }
 
     private static void ReportIfUnseen(object key)
@@ -96,7 +106,7 @@ internal static class ProcessExit
         {
             LogError("Ctrl-C left calls unfinished", CreateUnfinishedError(earlierCalls));
         }
-        foreach (var error in UnseenErrors.Values) LogError("at Ctrl-C, nobody has awaited a failed call", error);
+        foreach (var error in UnseenErrors.Values) LogErrorOnce("at Ctrl-C, nobody has awaited a failed call", error);
         ReportFailedTasks();
     }
 
