@@ -455,7 +455,7 @@ Two runs with wrong suspicions used commit 6ea8889 and `--duration 120 --actor-p
 
 ## Finding rare races
 
-Ten plain runs of pytest at about aa33399 showed one failure. Runs with random stalls found more: a preloaded `epoll_wait` that sleeps for up to 250 ms about once a second,
+Nine plain runs of pytest at about aa33399 showed one failure. Runs with random stalls found more: a preloaded `epoll_wait` that sleeps for up to 250 ms about once a second,
 and separately SIGSTOP for 0.2 to 1 s on a random server.
 
 | Failure | Cause | Change |
