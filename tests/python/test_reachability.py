@@ -372,18 +372,20 @@ async def write_in_anyio_thread(tx):
     await anyio.to_thread.run_sync(add_credit, tx)
 
 
-@pytest.mark.parametrize("use_transaction", [store_attribute_error, write_in_anyio_thread])
+def mark_refusal(reason, strict):
+    return pytest.mark.xfail(raises=tillerkv.InvalidArgumentError, strict=strict, reason=reason)
+
+
 @pytest.mark.parametrize(
-    "has_proxy",
+    "use_transaction, has_proxy",
     [
-        True,
+        (store_attribute_error, True),
+        (write_in_anyio_thread, True),
+        pytest.param(store_attribute_error, False, marks=mark_refusal("AttributeError.obj is no frame", strict=True)),
         pytest.param(
+            write_in_anyio_thread,
             False,
-            marks=pytest.mark.xfail(
-                raises=tillerkv.InvalidArgumentError,
-                strict=True,
-                reason="AttributeError.obj and the variables of an idle worker are not frames of ended calls",
-            ),
+            marks=mark_refusal("in some AnyIO releases, an idle worker keeps its arguments", strict=False),
         ),
     ],
 )
