@@ -70,6 +70,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Large requests](large-requests.md)
 - [The leader's link](leader-link.md)
 - [What limits a leader with four cores](leader-machine.md)
+- [What limits the peak on one machine](peak-limits.md)
 - [The thread that decides commits](leader-thread.md)
 - [Lease fencing](lease-fencing.md)
 - [Assumptions about libraries and the kernel](library-assumptions.md)

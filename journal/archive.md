@@ -52,3 +52,29 @@ The goals are stated for 60,000 commits/s, which these runs do not show.
 
 The p99 figures miss the goal of 10% in two rounds, on a machine that was too busy to attribute the difference. In another archive, of 310 MB, the history of the busiest
 player read 1.0%, and the rollback of an idle player 0.03%.
+
+## At 60,000 commits/s on an idle machine
+
+These are alternating runs of aa33399e with 200,000 actors on a 32-vCPU VM. The archive's directory shares the disk with the logs, and two feeds follow all keys.
+
+| Command | Commit p99 alone, ms | With the archive and feeds | Feed delay p99, ms |
+| --- | --- | --- | --- |
+| `bench/archive.py --duration 8` | 5.8; 5.5; 5.6 | 5.9; 6.4; 6.5 | |
+| `bench/feed.py --archive --duration 8` | 6.3; 6.2; 6.5 | 19.3; 18.6; 18.4 | 7.3; 6.0; 7.9 |
+| The same on tmpfs, for 5 s | 5.1; 5.6; 4.6 | 5.4; 4.2; 10.6 | 5.6; 4.0; 8.5 |
+
+The feed delay meets its goal of 20 ms. **The commit p99 misses its goal of 10%.** In the first row, the lag was at most 0.83 s, the writer took 0.5 cores,
+a verified restore took 0.85 to 0.88 s, and `history` read at most 0.22% of the archive.
+
+The probable cause of the second row is a merge of 16 log files, for which the other rows' archives are too young. The writer wrote up to 128 MiB and then synced once, which
+queues that file ahead of the log's writes, as [row files](compaction.md#stalls-behind-writeback) once did. Since b56c050e it syncs each 2 MiB.
+
+**Neither the cause nor that change's gain is proven.** The host was contended during their comparison, and its contention fell from run to run. The cells are the commit p99 in ms,
+alone and then with the archive and feeds, from the second command with `--repeats 1`:
+
+| | First pair | Second | Third |
+| --- | --- | --- | --- |
+| Before | 1,291; 4,557 | 15.8; 30.5 | 15.0; 11.9 |
+| After | 122; 349 | 35.9; 11.3 | 9.3; **6.3** |
+
+Only the last figure has the median of an idle host, 2.1 ms. It equals the earlier p99 without an archive, and its feed delay was 4.6 ms. The cost to a backup's speed was not measured.

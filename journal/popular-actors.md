@@ -27,3 +27,6 @@ With real processes on an idle 32-core VM, 53215fa and ee19c88 ran alternately t
 **Cost, and what is missed.** The other writers wait for the actor's turns, so their p99 rises to about the actor's. In the last cell
 neither design holds the load: each foreign update needs its own turn, and the backlog now falls on them alone. Turns for a whole
 hot-key queue, or one order of all reservations, are untried.
+
+At aa33399e, on an idle 32-core VM, an asyncio actor made 1,000 calls/s, a tenth of which read a row that another process added to 1,000 times a second.
+In three runs of 10 s, the actor's p99 was 4 ms each time, and the other writer's 4.5, 4.4 and 4.2 ms. The goal is 50 ms.
