@@ -104,3 +104,8 @@ takes four times as long as the others for most files, and the job then treats i
 each sync are published in under 15 s; at that replica's speed they would take 100 s. It has not run on separate machines.
 
 Letting each file proceed with any two replicas was rejected: no replica would be sure to hold all files of a shard, which the comparison of sums relies on.
+
+## Latency of commits during an import
+
+At 9d059d7, with three nodes and six table servers, `bench --actors 20000 --rate 5000 --duration 5` ran alternately alone and beside an import of 247 MB, which took 3.7 to 3.8 s.
+The p99 was 64, 50 and 80 ms alone, and 72, 140 and 95 ms beside it: 1.1, 2.8 and 1.2 times as much, against a goal of 2. The machine's load average was near 90, so this neither shows nor refutes the goal.

@@ -36,6 +36,8 @@ The last step gained nothing that this noise shows. With 1,800 shards on 450 ser
 The first design retried every source after each move, which made a round cubic. Now a source without a move leaves the round.
 The remainder is linear, and mostly looks up shard reports.
 
+Three runs at 9d059d7, at a load average near 90, took 57 to 58 ms after one added server, 66 to 98 ms after doubling, and 36 to 38 ms with a dead zone. The first two miss the goal of 50 ms.
+
 ## What the simulator found
 
 `simulator --zones` checks every committed topology.
