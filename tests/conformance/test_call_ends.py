@@ -44,7 +44,10 @@ def test_record_may_be_reused_until_its_call_commits(library, db, source):
 def test_record_names_a_pending_commit(library, db, source, shared_cluster):
     record = library.RunRecord()
     with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(tillerkv.UnknownOutcomeError):
-        source.run(add_one, timeout=1, record=record)
+        for timeout in (1, 4, 16):
+            with pytest.raises(tillerkv.RequestTimeoutError):  # The timeout has expired before the commit started.
+                source.run(add_one, timeout=timeout, record=record)
+            assert record.is_committed is False
     assert (record.is_committed, record.version) == (None, None)
     assert db.get_outcome(*record.commit_id).is_committed == read_count(db)
 

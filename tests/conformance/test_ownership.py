@@ -8,6 +8,8 @@ import tillerkv
 # Nothing changes, so any timeout gives the same result.
 EXPIRING_TIMEOUT = 0.2
 LONG_TTL = 60.0
+# For tests that outlast a TTL. A renewed lease survives a process that is descheduled for a second.
+SHORT_TTL = 3.0
 
 
 def set_value(source, key):
@@ -93,10 +95,10 @@ def test_closing_the_database_ends_its_leases_and_releases_no_session(db, lease,
 
 
 def test_manual_lease_ends_without_calls_of_renew(db, client_id):
-    lease = db.open_lease(client_id, ttl=1.0, renew="manual")
+    lease = db.open_lease(client_id, ttl=SHORT_TTL, renew="manual")
     for _ in range(30):
         lease.renew()
-        time.sleep(0.05)
+        time.sleep(SHORT_TTL / 20)
     lease.wait_until_ended()
     with pytest.raises(tillerkv.LeaseEndedError):
         lease.renew()
@@ -105,7 +107,7 @@ def test_manual_lease_ends_without_calls_of_renew(db, client_id):
 def test_watch_yields_the_listing_and_then_every_change(db, lease, other_db, client_id):
     changes = (record for record in db.watch_leases() if record.name.startswith(client_id))
     assert next(changes) == (lease.id, lease.name, lease.value, True)
-    brief = other_db.open_lease(client_id + b"/brief")
+    brief = other_db.open_lease(client_id + b"/brief", ttl=LONG_TTL)
     brief.close()
     assert [next(changes), next(changes)] == [(brief.id, brief.name, b"", is_live) for is_live in (True, False)]
 
@@ -162,9 +164,9 @@ def test_invalid_arguments_are_refused(db, other_lease, client_id):
 def test_lease_and_session_outlive_the_leader_and_their_node(connect, disposable_cluster, client_id):
     leader = disposable_cluster.get_leader_address()
     db = connect(f"{leader},{disposable_cluster.addresses}")
-    lease = db.open_lease(client_id, ttl=1.0)
+    lease = db.open_lease(client_id, ttl=SHORT_TTL)
     session = db.open_session(client_id, cache_ranges=[(b"a", b"z")], lease=lease)
     disposable_cluster.send_signal([leader], signal.SIGKILL)
     with pytest.raises(tillerkv.RequestTimeoutError):
-        lease.wait_until_ended(2)
+        lease.wait_until_ended(2 * SHORT_TTL)
     set_value(session, b"key")

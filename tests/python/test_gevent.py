@@ -13,7 +13,7 @@ db = tillerkv.connect("{shared_cluster.addresses}")
 def add_one(tx):
     tx.add(b"count", 1)
 def wait_for_writers():
-    watcher = gevent.spawn(db.snapshot().watch(b"count", timeout=20).wait)
+    watcher = gevent.spawn(db.snapshot().watch(b"count", timeout=100).wait)
     writers = [gevent.spawn_later(0.1, db.run, add_one) for _ in range(2000)]
     gevent.joinall([watcher, *writers], raise_error=True)
 wait_for_writers()

@@ -62,9 +62,9 @@ def test_exit_finishes_submitted_calls(db, shared_cluster, client_id, cache_rang
 def test_exit_renews_a_manual_lease_until_its_calls_have_finished(db, shared_cluster, client_id):
     statement = f"""
 database = tillerkv.connect("{shared_cluster.addresses}")
-lease = database.open_lease({client_id!r}, ttl=2, renew="manual")
+lease = database.open_lease({client_id!r}, ttl=3, renew="manual")
 session = database.open_session({client_id!r}, lease=lease)
-session.submit(lambda tx: (time.sleep(5), increment(tx)))
+session.submit(lambda tx: (time.sleep(7.5), increment(tx)))
 """
     result = run_script(SUBMIT_SCRIPT.format(addresses="", client_id=client_id, cache_ranges=[], statement=statement))
     assert result.returncode == 0, result.stderr

@@ -10,7 +10,7 @@ import tillerkv.aio
 
 
 def test_abandoned_iterator_leaves_its_events_to_the_next_one(db, client_id):
-    lease = db.open_lease(client_id)
+    lease = db.open_lease(client_id, ttl=60)
     sessions = dict(db.open_sessions({b"%s/%d" % (client_id, index): [] for index in range(5)}, lease=lease))
     lease.close()
     events = [next(db.read_session_events(30)) for _ in sessions]
@@ -43,7 +43,7 @@ def test_cancelled_reader_loses_no_element(shared_cluster, client_id):
     async def read_after_cancellation():
         async with tillerkv.aio.connect(shared_cluster.addresses) as db:
             events = db.read_session_events(30)
-            async with await db.open_lease(client_id) as lease:
+            async with await db.open_lease(client_id, ttl=60) as lease:
                 session = await db.open_session(client_id, lease=lease)
                 with pytest.raises(TimeoutError):
                     await asyncio.wait_for(anext(events), 0.05)
@@ -55,7 +55,7 @@ def test_cancelled_reader_loses_no_element(shared_cluster, client_id):
 def test_lease_of_a_cancelled_call_ends(shared_cluster, client_id):
     async def cancel_opening():
         async with tillerkv.aio.connect(shared_cluster.addresses) as db:
-            await db.open_lease(client_id + b"/listed")
+            await db.open_lease(client_id + b"/listed", ttl=60)
             changes = db.watch_leases(30)
             await anext(changes)
             with shared_cluster.pause_servers(shared_cluster.get_table_addresses()):
