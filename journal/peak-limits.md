@@ -56,3 +56,8 @@ the slots of each commit. A lookup in `OverlapFilter` reads from 2 KiB of bits i
 
 In the last run the thread took 3.1 and 3.6 µs, against 3.0 to 3.3 and 3.7 to 3.8 in earlier runs on idle machines. Any gain is thus a few percent at most. The parts were not measured separately.
 The simulation tests passed, and so did `tillerkv chaos --rate 40000 --players 20000 --node-arg=--conflict-memory-mib=64`.
+
+## Against 32570ad
+
+The stateless peak over 15 s, with `--threads 12 --cluster "--nodes 8" --steps concurrency:8192:15`, alternated on an idle 32-vCPU VM. Every run was verified.
+Commit 32570ad made 232,000, 265,000 and 285,000 commits/s, and 116d0de2 made 246,000, 283,000 and 260,000. The difference is within the noise.
