@@ -464,3 +464,39 @@ and separately SIGSTOP for 0.2 to 1 s on a random server.
 | `start_cluster` could not reserve six consecutive ports. | About 30,000 sockets were in TIME_WAIT. Linux gives outgoing connections the even ports, so no run of ports was free. | Each port is reserved separately. |
 | A test lost another shard than the one that it had selected. | The leader moved that shard before the kill. | The set-up checks the shard map after the kill, and starts again if it has changed. |
 | A status lacked a server's fields. | The server replied after the command's 500 ms. | The tests wait 3 s, unless they have paused a server. |
+
+## Promise check of 0.3.0
+
+This check is model-labelled. A model that wrote none of the code ran unchanged release programs as separate processes on one shared, busy machine: 6 nodes and 6 table servers in three zones,
+each zone in its own network namespace. Three Go engines with cached sessions, owner leases and a queue recorded every call; the tester's own checker replayed the record serially.
+Imports, prefix restores, scrubs and a continuous archive ran throughout, and were killed and resumed at random times.
+Faults: a zone killed, paused, rebooted, erased, returned on old disks, or cut off (fully, one way, from one zone); the leader killed or paused; a table server killed; bits flipped in row and log files;
+drain, replace-log and resize-log, each with a zone loss; all servers rebooted. A "reboot" is SIGKILL plus deletion of the restart marker: it drops no unsynced writes.
+
+| Commit | Load | Commits with writes | Mean rate, outages included | Faults | Imports; prefix restores | Rows compared on single replicas | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| aa33399e | 240 s | 555,524 | 2,300/s | 51 | 38; 22 | 5.6 million | 0 |
+| a62aac29 | 2 x 240 s | 884,743 | 1,800/s | 98 | 78; 40 | 9.7 million | 0 |
+| 2c258527 | 120 s | 619,938 | 5,000/s | 24 | 21; 11 | 3.3 million | 0 |
+
+Planted errors (2c258527): with unvalidated reads the checker reported 298 unserializable commits and 2 stale reads; with one row removed from the model, 70 replica and 22 snapshot differences.
+
+| Promise | Check | Verdict |
+| --- | --- | --- |
+| P1: an acknowledged commit survives | Each is in the final ledger at its version; final rows equal the replay | Held |
+| P2: strict serializability | Every read against the replay; real-time order, also of read-only calls and application errors | Held |
+| P3: a deposed leader commits nothing | As clients see it: no version reused, no rejected or aborted call applied. Logs were not inspected | Held |
+| P4: exactly once, and a learnable outcome | No call applied twice; each unknown outcome resolved, and equal to the ledger | Held |
+| P5: at most 10 s without commits; reads continue | Longest stall 6.0 s, with all servers down for 3 s; no read at a committed version failed | Held |
+| No item is lost or duplicated | Final items equal the replay and the initial count | Held |
+| Sessions keep call order; fenced sessions and ended leases commit and open nothing | Generations, order and lease ends against the ledger | Held |
+| A fault ends no healthy engine's lease | Each end followed a revocation, or a pause or partition of that engine | Held |
+| A queue message takes effect once | Deliveries and pending messages equal the committed enqueues | Held |
+| Any zone may be lost (I17); empty, old and damaged disks catch up before they answer | The history; three zones for each shard before each fault; direct reads of each table server | Held |
+| An import or prefix restore is whole or absent, and resumes (I18); repair restores the rows (I19); open snapshots stay readable | Each replica against a model, at new and older versions; final scrub | Held |
+| An archive equals the cluster at each version (I21) | `scan --backup` against the model at about 24 versions of each run, and at the end | Held |
+| Service resumes after a power loss while two servers without a log stay absent | From the command line: 5.1 s | Held |
+| After import, restore, promote, drain, replace-log, maintenance or upgrade, a node that was paused gives the new answer | Six kinds of calls through that node, and `status`. This probe did not reproduce the known `range_lost` race, so it is weak | Held |
+
+Not checked: 60,000 commits/s, 40 nodes, 2 million actors and 3 TB; latency and copy-size goals; the brief's three failures at scale; loss of unsynced writes; full disks, failed file operations and clock steps;
+watches, the change feed's API, `delete_client`, TLS and S3; a standby cluster under faults; the Node.js, C# and asyncio clients; the packages.
