@@ -6,7 +6,7 @@
 //   -----                                       --------
 //   Checksum of the rest                        8 bytes
 //   Format, which is the cluster version at     1 byte
-//   this record: 3
+//   this record: 3 or 4
 //   Epoch, index, last version                  Varints
 //   History time: for how many ms leaders have  Varint
 //   served

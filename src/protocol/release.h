@@ -12,6 +12,8 @@ using ClusterVersion = std::uint32_t;
 
 // The lowest that this release runs at. It opens data of lower ones, after a stop of the whole cluster.
 inline constexpr ClusterVersion kMinClusterVersion = 3;
+// That of release 0.4.0. Its records have the layout of version 3.
+inline constexpr ClusterVersion kClusterVersion4 = 4;
 ClusterVersion get_max_cluster_version();
 
 // The checksum of a log record that was written at `version`.

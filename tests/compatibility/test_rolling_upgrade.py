@@ -7,12 +7,14 @@ import signal
 import subprocess
 import threading
 
+import tillerkv
+from archive_support import start_archiver, wait_for_version
 from local_cluster import start_cluster, wait_until
 from process_support import BINARY, TIMEOUT_SECONDS, find_base_port
 
 NEXT_BINARY = BINARY.with_name("tillerkv_next")
 BENCH_ARGUMENTS = ["--actors", 500, "--threads", 1]
-REFUSAL = "has cluster version 4, and this release supports at most 3"
+REFUSAL = "has cluster version 5, and this release supports at most 4"
 
 
 @contextlib.contextmanager
@@ -60,8 +62,8 @@ def test_upgrade_rollback_and_refusal_of_old_release(tmp_path):
         # Every server has run the new release, one of them as the leader, and returns to the old one.
         replace_binary(cluster, cluster.servers, NEXT_BINARY)
         status = cluster.get_status()
-        assert status["cluster_version"] == 3
-        assert {server["max_cluster_version"] for server in status["nodes"] + status["tables"]} == {4}
+        assert status["cluster_version"] == 4
+        assert {server["max_cluster_version"] for server in status["nodes"] + status["tables"]} == {5}
         replace_binary(cluster, cluster.servers, BINARY)
 
         replace_binary(cluster, cluster.servers, NEXT_BINARY)
@@ -70,11 +72,11 @@ def test_upgrade_rollback_and_refusal_of_old_release(tmp_path):
         for server in examples:
             replace_binary(cluster, [server], BINARY)
             result = run_upgrade(cluster)
-            assert result.returncode == 2 and f"{server.address} supports at most cluster version 3" in result.stderr
+            assert result.returncode == 2 and f"{server.address} supports at most cluster version 4" in result.stderr
             replace_binary(cluster, [server], NEXT_BINARY)
 
-        assert json.loads(run_upgrade(cluster).stdout) == {"cluster_version": 4}
-        wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the new cluster version")
+        assert json.loads(run_upgrade(cluster).stdout) == {"cluster_version": 5}
+        wait_until(lambda: cluster.get_status()["cluster_version"] == 5, "the new cluster version")
 
         for server in examples:
             server.stop_process()
@@ -84,3 +86,23 @@ def test_upgrade_rollback_and_refusal_of_old_release(tmp_path):
         replace_binary(cluster, [cluster.get_leader()], NEXT_BINARY)
     for table in cluster.tables:
         assert "is_damaged=true" not in table.log_path.read_text()
+
+
+def test_change_feed_and_archive_of_old_release_continue_after_upgrade(tmp_path):
+    arguments = ["--base-port", find_base_port(), f"--table-arg=--marker-dir={tmp_path}"]
+    with start_cluster(BINARY, tmp_path, arguments) as cluster, tillerkv.connect(cluster.addresses) as db:
+        feed = db.read_changes(b"key", b"kez", db.snapshot().version)
+        with start_archiver(cluster, tmp_path / "archive"):
+            db.run(lambda transaction: transaction.set(b"key", b"before"))
+            for server in cluster.servers:
+                server.stop_process(signal.SIGTERM)
+                server.argv[0] = str(NEXT_BINARY)
+                server.start_if_stopped()
+                cluster.wait_until_healthy(needs_history=False)
+            assert json.loads(run_upgrade(cluster).stdout) == {"cluster_version": 5}
+            transaction = db.begin()
+            transaction.set(b"key", b"after")
+            version = transaction.commit()
+
+            assert [next(feed).mutations[0].value for _ in range(2)] == [b"before", b"after"]
+            wait_for_version(tmp_path / "archive", version)

@@ -12,15 +12,18 @@ constexpr Duration kRoundInterval = 2ms;
 constexpr Duration kEmptyPageDelay = 100ms;
 // Limits the pages that one chunk may fill, and those that a channel has not sent.
 constexpr std::size_t kMaxBufferedBytes = std::size_t{32} << 20;
+// Clients parse the pages, and are deployed independently of the cluster version.
+constexpr ClusterVersion kPageRecordFormat = 3;
 
 // Returns `record` with `entries`, and of its topology only the job that it publishes.
 std::string encode_page_record(const LogRecord& record, std::string_view entries) {
-  if (!record.changes_topology()) return record.encode_with_entries(entries);
+  RecordHeader header = record.get_header();
+  header.cluster_version = kPageRecordFormat;
   const proto::ImportJob* job = record.find_publication();
-  if (!job) return LogRecord::create(record.get_header(), entries, nullptr)->get_bytes();
+  if (!job) return LogRecord::create(header, entries, nullptr)->get_bytes();
   proto::Topology topology;
   *topology.add_imports() = *job;
-  return LogRecord::create_difference(record.get_header(), proto::Topology(), topology, entries)->get_bytes();
+  return LogRecord::create_difference(header, proto::Topology(), topology, entries)->get_bytes();
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ struct ClusterOptions {
   int spare_table_count = 0;
   int node_count = 3;
   int zone_count = 0;  // Table server i and node i are in "zone-{i % zone_count}". 0: no server has a zone.
+  ClusterVersion cluster_version = kClusterVersion4;
   TableOptions table;
   SimulatedNodeOptions node;
   MemoryRowStoreOptions rows;

@@ -175,6 +175,7 @@ proto::Topology SimulatedCluster::get_initial_topology() const {
     servers[index].set_zone(tables_[index].zone);
   }
   proto::Topology topology = create_initial_topology(servers, options_.log_member_count);
+  topology.set_cluster_version(options_.cluster_version);
   topology.set_instance_id(instance_id_);
   return topology;
 }

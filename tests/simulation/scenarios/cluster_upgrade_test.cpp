@@ -1,12 +1,12 @@
 // Raising the cluster version under load. These tests link tests/compatibility/next_release.cpp, which supports
-// version 4.
+// version 5.
 #include "protocol/log_record.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
 namespace {
 
-constexpr ClusterVersion kNextVersion = kMinClusterVersion + 1;
+constexpr ClusterVersion kNextVersion = kClusterVersion4 + 1;
 
 bool has_record_of_next_version(const SimulatedFrame& frame) {
   return has_records(frame) &&
@@ -36,7 +36,7 @@ class ClusterUpgradeTest : public Scenario {
 
 TEST_F(ClusterUpgradeTest, RefusesUnsupportedVersionAbsentTableServerAndLowerVersion) {
   start_cluster();
-  EXPECT_THAT(upgrade_cluster(kNextVersion + 1).error().message, testing::HasSubstr("at most cluster version 4"));
+  EXPECT_THAT(upgrade_cluster(kNextVersion + 1).error().message, testing::HasSubstr("at most cluster version 5"));
   get_cluster().kill_process(get_table(1));
   run_for(500ms);
   EXPECT_THAT(upgrade_cluster().error().message, testing::HasSubstr(get_table(1).name));
