@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kBackupManifestName = "manifest";
 constexpr const char* kDirectory = "manifests/";
+constexpr const char* kCopySuffix = ".copy";
 // A whole manifest follows this many differences, and one more for each kFilesPerDifference of its files.
 constexpr std::uint64_t kMinDifferenceCount = 16;
 constexpr std::uint64_t kFilesPerDifference = 512;
@@ -45,6 +46,13 @@ Result<StoredManifest> read_manifest(Target& target, const std::string& name) {
   return StoredManifest{std::move(manifest), file->checksum};
 }
 
+Result<StoredManifest> read_manifest_or_copy(Target& target, const std::string& name) {
+  Result<StoredManifest> stored = read_manifest(target, name);
+  if (stored || stored.error().code == ErrorCode::unavailable) return stored;
+  Result<StoredManifest> copy = read_manifest(target, name + kCopySuffix);
+  return copy || copy.error().code != ErrorCode::corruption ? copy : stored;
+}
+
 }  // namespace
 
 Result<void> write_backup_manifest(Target& target, const proto::BackupManifest& manifest) {
@@ -61,7 +69,8 @@ Result<std::vector<std::uint64_t>> ManifestStore::list_numbers(std::uint64_t aft
   for (const std::string& name : *names) {
     std::uint64_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number);
-    if (name == format_number(number) && number > after_number) numbers.push_back(number);
+    const bool is_manifest = name == format_number(number) || name == format_number(number) + kCopySuffix;
+    if (is_manifest && number > (numbers.empty() ? after_number : numbers.back())) numbers.push_back(number);
   }
   return numbers;
 }
@@ -76,11 +85,28 @@ Result<void> ManifestStore::load_backup_manifest() {
   return {};
 }
 
+Result<void> ManifestStore::check_loaded_manifest() const {
+  for (const char* suffix : {"", kCopySuffix}) {
+    Result<std::uint64_t> checksum = read_framed_checksum(target_, kDirectory + format_number(number_) + suffix);
+    if (checksum == checksum_) return {};
+    if (!checksum && checksum.error().code != ErrorCode::corruption) return std::unexpected(checksum.error());
+  }
+  return make_error(ErrorCode::corruption, "{} lacks manifest {}", target_.get_location(), number_);
+}
+
+std::unexpected<Error> ManifestStore::make_removal_error() const {
+  return make_error(ErrorCode::unavailable,
+                    "{} no longer holds manifest {} of archive {:016x}: it is not mounted, or the manifests have been "
+                    "removed or replaced",
+                    target_.get_location(), number_, manifest_.get_header().backup_id());
+}
+
 Result<void> ManifestStore::load_through(std::uint64_t last_number) {
+  if (last_number == number_ && check_loaded_manifest()) return {};
   std::vector<StoredManifest> updates;
   for (std::uint64_t number = last_number;; --number) {
     const std::string name = kDirectory + format_number(number);
-    Result<StoredManifest> stored = read_manifest(target_, name);
+    Result<StoredManifest> stored = read_manifest_or_copy(target_, name);
     RETURN_IF_ERROR(stored);
     if (!updates.empty() && updates.back().content.previous_checksum() != stored->checksum) {
       return make_error(ErrorCode::corruption, "{} is not the predecessor of the next manifest",
@@ -92,6 +118,9 @@ Result<void> ManifestStore::load_through(std::uint64_t last_number) {
   if (number_ != 0 && updates.front().content.backup_id() != manifest_.get_header().backup_id()) {
     return make_error(ErrorCode::wrong_cluster, "another archive has replaced the one in {}", target_.get_location());
   }
+  if (last_number < number_ || (last_number == number_ && updates.front().checksum != checksum_)) {
+    return make_removal_error();
+  }
   number_ = last_number;
   checksum_ = updates.front().checksum;
   for (; !updates.empty(); updates.pop_back()) manifest_.apply_update(std::move(updates.back().content));
@@ -101,10 +130,12 @@ Result<void> ManifestStore::load_through(std::uint64_t last_number) {
 Result<void> ManifestStore::load_updates() {
   Result<void> result;
   // The writer removes old manifests after it has added a whole one, so a failure is final only without a newer number.
-  for (std::uint64_t tried_number = number_;;) {
-    auto numbers = list_numbers(tried_number);
+  for (std::uint64_t tried_number = 0;;) {
+    auto numbers = list_numbers(std::max<std::uint64_t>(number_, 1) - 1);
+    if (numbers && numbers->empty() && number_ > 1) numbers = list_numbers(0);
     RETURN_IF_ERROR(numbers);
-    if (numbers->empty()) break;
+    if (numbers->empty() && number_ != 0) return make_removal_error();
+    if (numbers->empty() || numbers->back() == tried_number) break;
     tried_number = numbers->back();
     result = load_through(tried_number);
     if (result) break;
@@ -130,18 +161,24 @@ Result<void> ManifestStore::append_update(proto::BackupManifest update) {
   std::uint64_t checksum = 0;
   Result<std::string> content = encode_framed_file((whole ? *whole : update).SerializeAsString(), checksum);
   RETURN_IF_ERROR(content);
-  Result<void> creation = target_.create_object(kDirectory + format_number(number), *content);
+  // Another volume may have been mounted at the target's path, so no manifest is written without its predecessor.
+  const Result<void> predecessor = number_ == 0 ? Result<void>() : check_loaded_manifest();
+  if (!predecessor && predecessor.error().code != ErrorCode::corruption) return predecessor;
+  const std::string name = kDirectory + format_number(number);
+  const Result<void> creation = predecessor ? target_.create_object(name, *content) : Result<void>();
   if (!creation && creation.error().code != ErrorCode::conflict) return creation;
   // Creation also succeeds if another writer has used and removed `number`. A higher one exists then.
   auto numbers = list_numbers(whole ? 0 : number_ - 1);
   RETURN_IF_ERROR(numbers);
-  if (!creation || (!numbers->empty() && numbers->back() > number)) {
-    return make_error(ErrorCode::session_fenced, "this writer is fenced: another one has opened the archive in {}",
+  if (!creation || (!numbers->empty() && numbers->back() > (predecessor ? number : number_))) {
+    return make_error(ErrorCode::session_fenced, "another write has preceded that of manifest {} in {}", number,
                       target_.get_location());
   }
-  if (number_ != 0 && !std::ranges::binary_search(*numbers, number_)) {
-    return make_error(ErrorCode::corruption, "the manifests of {} have been removed", target_.get_location());
+  if (!predecessor || !std::ranges::binary_search(*numbers, number) ||
+      (number_ != 0 && !std::ranges::binary_search(*numbers, number_))) {
+    return make_removal_error();
   }
+  RETURN_IF_ERROR(target_.write_object(name + kCopySuffix, *content));
   if (whole) {
     next_whole_number_ =
         number + kMinDifferenceCount + (whole->files_size() + whole->log_files_size()) / kFilesPerDifference;
@@ -158,7 +195,9 @@ Result<void> ManifestStore::append_update(proto::BackupManifest update) {
 void ManifestStore::remove_obsolete_manifests() {
   for (int count = 0; count < kMaxRemovalsPerUpdate && !obsolete_numbers_.empty(); ++count) {
     // After a failure, the next whole manifest lists the number again.
-    std::ignore = target_.remove_object(kDirectory + format_number(obsolete_numbers_.back()));
+    for (const char* suffix : {kCopySuffix, ""}) {
+      std::ignore = target_.remove_object(kDirectory + format_number(obsolete_numbers_.back()) + suffix);
+    }
     obsolete_numbers_.pop_back();
   }
 }

@@ -122,7 +122,10 @@ Result<void> PosixFileSystem::remove_file(const std::string& path) {
 
 Result<void> PosixFileSystem::sync_directory(const std::string& path) {
   const Descriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_open() || ::fsync(directory.get_number()) != 0) return make_file_error("sync directory", path);
+  // EINVAL: the file system has no such operation, as on an SMB share, whose server applies each change of a directory.
+  if (!directory.is_open() || (::fsync(directory.get_number()) != 0 && errno != EINVAL)) {
+    return make_file_error("sync directory", path);
+  }
   return {};
 }
 

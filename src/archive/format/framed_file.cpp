@@ -27,6 +27,12 @@ Result<std::string> encode_framed_file(std::string_view payload, std::uint64_t& 
   return content + frame;
 }
 
+Result<std::uint64_t> read_framed_checksum(Target& target, const std::string& name) {
+  Result<std::string> bytes = target.read_object(name, kMagic.size() + sizeof(kFormatVersion), sizeof(std::uint64_t));
+  RETURN_IF_ERROR(bytes);
+  return ByteReader(*bytes).read_fixed64();
+}
+
 Result<FramedFile> read_framed_file(Target& target, const std::string& name) {
   Result<std::string> content = target.read_object(name, 0, 2 * kMaxPayloadBytes);
   RETURN_IF_ERROR(content);

@@ -14,5 +14,7 @@ struct FramedFile {
 // Returns the content in the current format, and sets `checksum`.
 Result<std::string> encode_framed_file(std::string_view payload, std::uint64_t& checksum);
 Result<FramedFile> read_framed_file(Target& target, const std::string& name);
+// Returns the checksum in the header, without reading the payload.
+Result<std::uint64_t> read_framed_checksum(Target& target, const std::string& name);
 
 }  // namespace tillerkv

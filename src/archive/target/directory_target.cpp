@@ -33,11 +33,16 @@ Result<void> link_file(const std::string& source_path, const std::string& target
   std::error_code error;
   std::filesystem::create_hard_link(source_path, target_path, error);
   if (!error) return {};
-  return make_error(error == std::errc::file_exists ? ErrorCode::conflict : ErrorCode::io_error, "cannot link {}: {}",
-                    target_path, error.message());
+  const ErrorCode code = error == std::errc::file_exists          ? ErrorCode::conflict
+                         : error == std::errc::no_space_on_device ? ErrorCode::out_of_space
+                                                                  : ErrorCode::io_error;
+  return make_error(code, "cannot link {}: {}", target_path, error.message());
 }
 
 Result<void> rename_file(const std::string& source_path, const std::string& target_path) {
+  if (std::error_code error; std::filesystem::exists(target_path, error)) {
+    return make_error(ErrorCode::conflict, "another process has written {}", target_path);
+  }
   return PosixFileSystem().rename_file(source_path, target_path);
 }
 

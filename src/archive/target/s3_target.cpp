@@ -18,6 +18,7 @@ constexpr Duration kFirstRetryDelay = 50ms;
 constexpr long kPartialContent = 206;
 constexpr long kPreconditionFailed = 412;
 constexpr long kRangeNotSatisfiable = 416;
+constexpr long kInternalServerError = 500;
 
 // Returns the first value that is not empty.
 std::string read_variable(std::initializer_list<const char*> names, const std::string& default_value = "") {
@@ -36,6 +37,11 @@ bool is_transient(const Result<SignedResponse>& response) {
 }
 
 bool is_success(const Result<SignedResponse>& response) { return response && response->status / 100 == 2; }
+
+// A server may send the status 200 before the operation fails. A stored or removed object has an empty response.
+bool has_error_body(const SignedRequest& request, const SignedResponse& response) {
+  return request.method != "GET" && response.body.find_first_not_of(" \r\n") != std::string::npos;
+}
 
 class S3Target final : public Target {
  public:
@@ -104,6 +110,7 @@ class S3Target final : public Target {
   Result<SignedResponse> send_request(const SignedRequest& request) {
     for (int attempt = 0;; ++attempt) {
       Result<SignedResponse> response = client_.send_request(request);
+      if (is_success(response) && has_error_body(request, *response)) response->status = kInternalServerError;
       if (!is_transient(response) || attempt + 1 == kMaxAttemptCount) return response;
       std::this_thread::sleep_for(kFirstRetryDelay * (1 << attempt));
     }
@@ -114,8 +121,10 @@ class S3Target final : public Target {
     if (!response)
       return make_error(response.error().code, "cannot {} {}: {}", action, get_path(name), response.error().message);
     const S3Document document = parse_s3_document(response->body);
-    return make_error(document.error_code == "NoSuchKey" ? ErrorCode::corruption : ErrorCode::io_error,
-                      "cannot {} {}: HTTP status {}, {}: {}", action, get_path(name), response->status,
+    const ErrorCode code = document.error_code == "NoSuchKey" ? ErrorCode::corruption
+                           : is_transient(response)           ? ErrorCode::unavailable
+                                                              : ErrorCode::io_error;
+    return make_error(code, "cannot {} {}: HTTP status {}, {}: {}", action, get_path(name), response->status,
                       escape_bytes(document.error_code), escape_bytes(document.error_message));
   }
 

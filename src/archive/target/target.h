@@ -19,7 +19,7 @@ class Target {
   virtual Result<std::string> read_object(const std::string& name, std::uint64_t offset, std::uint64_t max_bytes) = 0;
   // Atomic and durable. Fails with `conflict` if the object exists. After any other error it may exist.
   virtual Result<void> create_object(const std::string& name, std::string_view bytes) = 0;
-  // The same for a name that no other process writes, so it need not detect a conflict.
+  // The same for a name that no other process writes, so it need not detect a concurrent write.
   virtual Result<void> write_object(const std::string& name, std::string_view bytes) {
     return create_object(name, bytes);
   }

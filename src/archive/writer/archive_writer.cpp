@@ -12,6 +12,10 @@ namespace {
 constexpr std::uint64_t kDefaultRetentionMs = std::uint64_t{30} * 86'400'000;
 // The running writer can take each number first.
 constexpr int kMaxClaimAttempts = 100;
+// File numbers start at a multiple of kMaxFilesPerEpoch that follows from the random writer_id. A writer therefore
+// creates and removes no name of another archive, which a mount can put at its location.
+constexpr std::uint64_t kFileNumberBaseCount = 1'000'000'000;
+constexpr std::uint64_t kMaxFilesPerEpoch = 10'000'000'000;
 
 void add_log_gap(proto::ArchiveState& state, Version version) {
   proto::ArchiveGap& gap = *state.add_gaps();
@@ -37,13 +41,20 @@ Result<void> check_existing_archive(const proto::BackupManifest& header, const W
 
 }  // namespace
 
+bool ArchiveWriter::is_fenced(const WriterIdentity& identity) const {
+  return identity.is_resuming && store_.get_manifest().get_state().writer_id() != identity.writer_id;
+}
+
 Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity,
                                           const std::function<Result<Version>()>& confirm_version) {
   RETURN_IF_ERROR(store_.load_updates());
   update_ = store_.get_manifest().get_header();
-  if (identity.is_resuming && update_.state().writer_id() != identity.writer_id) {
-    return make_error(ErrorCode::session_fenced,
-                      "this writer is fenced: the archive in {} has another one, or was removed",
+  if (identity.is_resuming && update_.backup_id() == 0) {
+    return make_error(ErrorCode::unavailable, "{} has no manifest: it is not mounted, or the archive was removed",
+                      target_.get_location());
+  }
+  if (is_fenced(identity)) {
+    return make_error(ErrorCode::session_fenced, "this writer is fenced: another one has opened the archive in {}",
                       target_.get_location());
   }
   Result<Version> version = confirm_version();
@@ -69,6 +80,7 @@ Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity,
   }
   proto::ArchiveState& state = *update_.mutable_state();
   epoch_ = state.epoch() + 1;
+  file_count_ = (identity.writer_id % kFileNumberBaseCount) * kMaxFilesPerEpoch;
   state.set_epoch(epoch_);
   if (policy_.retention_ms != 0) state.set_retention_ms(policy_.retention_ms);
   policy_.retention_ms = state.retention_ms();
@@ -83,14 +95,24 @@ Result<void> ArchiveWriter::open_archive(const WriterIdentity& identity,
   for (int attempt = 1;; ++attempt) {
     Result<void> result = claim_archive(identity, confirm_version);
     if (result) return identity.is_resuming ? result : store_.check_fencing(identity.writer_id);
-    if (result.error().code != ErrorCode::session_fenced || identity.is_resuming || attempt == kMaxClaimAttempts)
+    // The number may have been taken by a delayed write of this writer, so only the loaded manifest shows a fence.
+    if (result.error().code != ErrorCode::session_fenced || is_fenced(identity) || attempt == kMaxClaimAttempts)
       return result;
   }
+}
+
+Result<void> ArchiveWriter::check_target() const {
+  ManifestStore store = [&] {
+    const std::lock_guard lock(mutex_);
+    return store_;
+  }();
+  return store.load_updates();
 }
 
 Result<void> ArchiveWriter::remove_orphaned_files() {
   auto names = target_.list_objects("", "");
   RETURN_IF_ERROR(names);
+  RETURN_IF_ERROR(check_target());
   std::set<std::string> listed_names;
   for (const BackupFilePtr& file : inspect_manifest(&ArchiveManifest::list_files))
     listed_names.insert(get_file_name(*file));

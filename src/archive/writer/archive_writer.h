@@ -54,7 +54,10 @@ class ArchiveWriter {
   }
 
  private:
+  bool is_fenced(const WriterIdentity& identity) const;
   Result<void> claim_archive(const WriterIdentity& identity, const std::function<Result<Version>()>& confirm_version);
+  // Fails unless the target still holds this archive, as a mount can change that.
+  Result<void> check_target() const;
   Result<void> write_file(proto::BackupFile& file, std::string_view content);
   // Both require the lock, which the second releases.
   Result<void> commit_update();

@@ -4,18 +4,17 @@
 
 #include "archive/format/row_file.h"
 #include "archive/manifest_store.h"
+#include "archive/writer/target_claim.h"
 #include "archive/writer/version_pin.h"
 
 namespace tillerkv {
 
 Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target& target,
                                              const TransferOptions& options) {
-  auto names = target.list_objects("", "");
-  RETURN_IF_ERROR(names);
-  if (!names->empty()) {
-    return make_error(ErrorCode::invalid_argument, "{} is not empty: a backup needs a directory of its own",
-                      target.get_location());
-  }
+  std::random_device random;
+  const std::uint64_t backup_id = std::uniform_int_distribution<std::uint64_t>(1)(random);
+  TargetClaim claim(target, backup_id);
+  RETURN_IF_ERROR(claim.acquire_target());
   const client::RawClient client(source.databases.front(), options.request_timeout);
   Result<Version> version = client.confirm_version().wait();
   RETURN_IF_ERROR(version);
@@ -24,8 +23,7 @@ Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target&
   RETURN_IF_ERROR(check_backup_role(client, *version));
 
   proto::BackupManifest manifest;
-  std::random_device random;
-  manifest.set_backup_id(std::uniform_int_distribution<std::uint64_t>(1)(random));
+  manifest.set_backup_id(backup_id);
   manifest.set_version(*version);
   manifest.set_start_time_seconds(std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
   ClusterDescription cluster = source.describe_cluster();
@@ -44,6 +42,9 @@ Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target&
   };
   RETURN_IF_ERROR(
       copy_rows({source.databases, [&] { return cluster; }}, {{get_whole_key_space()}}, *version, options, write_file));
+  std::vector<std::string> names;
+  for (const proto::BackupFile& file : manifest.files()) names.push_back(get_file_name(file));
+  RETURN_IF_ERROR(claim.check_files(std::move(names)));
   RETURN_IF_ERROR(write_backup_manifest(target, manifest));
   return totals;
 }

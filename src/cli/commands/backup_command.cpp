@@ -42,7 +42,6 @@ Result<ExitCode> run_one_time_backup(const std::shared_ptr<Target>& target, cons
   Result<BackupSource> source = connect_source(arguments);
   RETURN_IF_ERROR(source);
   const std::string& path = target->get_location();
-  // On S3, conditional writes stop a concurrent backup.
   Result<Descriptor> lock = is_s3_location(path) ? Result<Descriptor>() : lock_directory(path);
   RETURN_IF_ERROR(lock);
   Result<TransferTotals> totals = write_one_time_backup(*source, *target, get_transfer_options(arguments));

@@ -40,10 +40,11 @@ class ArchiveCommand {
   // After a failed write, the content of the target is unknown, so the command starts again as it does after a crash.
   Result<void> run_until_signal() {
     while (true) {
+      is_open_ = false;
       Result<void> result = run_writer();
       if (result || !identity_.is_resuming) return result;
       const Error& error = result.error();
-      if (error.code == ErrorCode::session_fenced || error.code == ErrorCode::wrong_cluster ||
+      if ((error.code == ErrorCode::session_fenced && !is_open_) || error.code == ErrorCode::wrong_cluster ||
           error.code == ErrorCode::cancelled)
         return result;
       print_diagnostic(error.message + "; retrying");
@@ -81,7 +82,7 @@ class ArchiveCommand {
     identity_.cluster_id = cluster.cluster_id;
     identity_.instance_id = get_instance_id(cluster.topology);
     RETURN_IF_ERROR(writer.open_archive(identity_, [&] { return client.confirm_version().wait(); }));
-    identity_.is_resuming = true;
+    identity_.is_resuming = is_open_ = true;
     return {};
   }
 
@@ -124,6 +125,7 @@ class ArchiveCommand {
   const ContinuousBackupArguments& arguments_;
   bool is_json_;
   WriterIdentity identity_;
+  bool is_open_ = false;
   bool is_ready_ = false;
   std::atomic<Version> max_version_ = 0;
   std::atomic<std::uint64_t> max_time_ms_ = get_unix_time_ms();

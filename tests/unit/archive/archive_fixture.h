@@ -78,6 +78,12 @@ struct ArchiveFixture {
     return writer->open_archive({.cluster_id = cluster_id, .writer_id = ++writer_count}, [this] { return version; });
   }
 
+  Result<void> resume_writer() {
+    writer = std::make_unique<ArchiveWriter>(*target, policy);
+    return writer->open_archive({.cluster_id = "game", .writer_id = writer_count, .is_resuming = true},
+                                [this] { return version; });
+  }
+
   Result<void> flush_log() {
     LogFileBuilder log;
     const Version archived_version = writer->inspect_manifest(&ArchiveManifest::get_state).last_version();

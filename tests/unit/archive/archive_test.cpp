@@ -64,6 +64,80 @@ TEST_F(ArchiveTest, WriterNoticesRemovalOfTheArchive) {
   EXPECT_THAT(describe_result(flush_log()), HasSubstr("have been removed"));
 }
 
+TEST_F(ArchiveTest, AbsentOrOlderArchiveIsAnOutage) {
+  ASSERT_TRUE(start_archive());
+  const auto older_objects = target->objects;
+  archive_writes(2);
+  const auto objects = target->objects;
+  const std::unique_ptr<ArchiveReader> reader = open_reader();
+  for (const auto& visible_objects : {decltype(objects)(), older_objects}) {
+    target->objects = visible_objects;
+    EXPECT_THAT(describe_result(reader->refresh_summary()), StartsWith("unavailable"));
+  }
+  target->objects.clear();
+  EXPECT_THAT(describe_result(resume_writer()), StartsWith("unavailable"));
+  EXPECT_TRUE(target->objects.empty());
+  target->objects = objects;
+  ASSERT_TRUE(resume_writer());
+  archive_writes(1);
+  EXPECT_EQ(reader->refresh_summary().value().intervals.back().max_version, version);
+}
+
+// A mount replaces the writer's archive by one with fewer, as many, or more manifests.
+TEST_F(ArchiveTest, WriterChangesNoFileOfAnotherArchiveAtItsLocation) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(20);
+  const auto mounted_objects = target->objects;
+  for (int write_count = 0; write_count < 40; ++write_count) {
+    target->objects.clear();
+    ASSERT_TRUE(start_archive() && open_writer());
+    archive_writes(write_count);
+    const std::unique_ptr<ArchiveReader> reader = open_reader();
+    target->objects = mounted_objects;
+    target->detects_conflicts = false;
+    EXPECT_THAT(describe_result(reader->refresh_summary()), StartsWith("wrong_cluster"));
+    EXPECT_FALSE(writer->remove_orphaned_files());
+    set_row("key", "value");
+    EXPECT_FALSE(flush_log());
+    EXPECT_THAT(target->objects, testing::IsSupersetOf(mounted_objects));
+    EXPECT_EQ(describe_result(open_reader()->verify_files(1)), "ok");
+    target->detects_conflicts = true;
+  }
+}
+
+TEST_F(ArchiveTest, DelayedWriteOfItsOwnManifestDoesNotFenceTheWriter) {
+  ASSERT_TRUE(start_archive());
+  const auto objects = target->objects;
+  archive_writes(1);
+  auto delayed_objects = std::exchange(target->objects, objects);
+  target->inject_fault = [&] {
+    target->objects.merge(delayed_objects);
+    delayed_objects.clear();
+    return Result<void>();
+  };
+  EXPECT_EQ(describe_result(resume_writer()), "ok");
+  archive_writes(1);
+}
+
+TEST_F(ArchiveTest, DamageOrLossOfAnyManifestCostsNoVersion) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(20);
+  const auto objects = target->objects;
+  const ModelRows expected_rows = compute_rows(get_whole_key_space(), version);
+  for (const auto& [name, content] : objects) {
+    if (!name.starts_with("manifests/")) continue;
+    for (const bool is_removed : {false, true}) {
+      target->objects = objects;
+      target->objects[name][content.size() / 2] ^= 1;
+      if (is_removed) target->objects.erase(name);
+      const auto reader = ArchiveReader::open_archive(target);
+      ASSERT_EQ(describe_result(reader), "ok");
+      EXPECT_EQ(restore_rows(**reader, version), expected_rows) << name;
+      EXPECT_EQ(describe_result(open_writer()), "ok") << name;
+    }
+  }
+}
+
 TEST_F(ArchiveTest, ImportIsRestorableOnlyWithItsRows) {
   ASSERT_TRUE(start_archive());
   import_rows({"a", "b"}, {{"a1", "imported"}});
