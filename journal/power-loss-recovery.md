@@ -11,29 +11,41 @@ first topology vote, two of them look intact, and just one current member has lo
 
 ## Options
 
-`tests/model/power_loss.pml` tries every subset of eight servers after two such moves.
+`tests/model/power_loss.pml` changes the members, with added servers and with `resize-log`. Each server is then absent, or returns with an intact, empty,
+old or damaged disk. The current members keep a quorum of intact disks.
 
 | Rule | Result |
 | --- | --- |
-| All members, and any other servers | Loses commits |
-| All members and most others, which report nothing about the members | Loses commits. In the product they report their last flush, which can precede the move |
-| The others store each change of the members when they hear of it | Loses commits if the returning majority was cut off during the move |
-| A change also stays joint until half of the others have stored it | Loses commits if an erased server counts in the majority |
-| Only servers on their bound disk count | Holds, in 3.4 million states. Chosen |
+| All members, and most other servers, which store each change as witnesses (0.3.0) | Loses commits with added servers, after a resize, with old witnesses, and with a lagging member |
+| All members, and all other servers but one | Loses commits if the log has moved to added servers, and a member is empty |
+| All members on their bound disks, and any other servers | Loses commits if most former members are old copies, although they list the absent current ones |
+| Both, and a member stores a change in its state before it acknowledges it | Holds, in up to 2.2 million states. Chosen |
 
-The model rolls back at most one disk, of a first member. Rolled-back witnesses in addition could complete a wrong majority.
+A majority of the old members acknowledges each change. If all of them return on their bound disks, and only a minority is old, one reports it, whichever
+other servers are absent. The wait for the other servers covers most cases beyond that limit.
 
-A former member is a witness too. That replaces the rule by which it marked its own log as lost 20 ms after seeing a newer topology: the
-scenario for that rule passed with the rule disabled.
+## Inputs that no rule can tell apart
+
+In each row, the servers that run have the same disks, options and messages in both runs. The copies are made at time T, when the members are a, b and c.
+
+| Servers that run | First run: power loss at T | Second run: a stops at T, and the cluster continues | Choice |
+| --- | --- | --- | --- |
+| a, an empty b, c | b loses its disk | The new servers d and e replace a and b. b is erased, and c is restored from its copy | Wait |
+| a, b, c and all others but d and e | d and e stay down | d and e replace a and b. All but a are restored from their copies | Wait |
+| a, b, c | Nothing else | The new servers d and e replace a and b. b and c are restored from their copies | Resume |
+| a, b, c and all others but d | d stays down | d replaces b, and only c and d store that. All but a are restored from their copies | Resume |
+
+Waiting in the third row would make every power loss need `trust`, and in the fourth every one after which a single machine stays down. Their second runs
+need old copies of most disks of one membership, which the guarantees exclude. The model shows them with `WITHOUT_LISTED_MEMBERS` and `WITHOUT_INFORMED_MEMBERS`.
+Refusing the changes of the second runs would keep a cluster from replacing dead machines.
 
 ## Cost
 
-Each table server saves its state once per change of the members. A change stays joint for up to 500 ms more, until the next shard status, and for as
-long as most other servers are down. With fewer than five other servers the new rule permits nothing that the earlier one did not, so no change waits there.
-Three members without their only two other servers still wait: that input equals the example above.
+Two situations that 0.3.0 resumed by itself need `trust`, if no verified quorum exists: a member has an empty or replaced disk, or two table servers stay
+down, dead ones included until they are drained. The first occurred in 61 of 600 simulator seeds, which combine disk losses and power losses on purpose; the
+simulated operator then trusts the intact members. A damaged log needs no `trust`, because its state still reports a change.
 
-In one run with 15 table servers on one machine, four of which stayed off, the first commit came 5.6 s after the restart; 5 s of that is the wait for
-reports. The power loss was SIGKILL and the removal of the restart markers. The largest simulated cluster has 43 table servers.
+Each member saves its state once more for each change of the members. From cluster version 4 on, a change no longer waits for the witnesses.
 
 ## The rules of a recovery election
 
@@ -42,10 +54,10 @@ verified and trusted ones. Its `epoch_start` binds their new disk IDs. It verifi
 in the previous topology has stored that record, so the original of a copy finds no quorum. Each voter stores which disks the
 election may bind. Until the adopted log has reached that epoch, no other disk of those members counts as intact, and no verified one counts beside a trusted one.
 
-The disks of former log members can look like a cluster after a power loss. The other table servers therefore act as *witnesses*: each stores how many
-changes of the members were committed, and a change ends only once half of them have. Without `trust`, the election is refused if a witness reports a later
-change, or if any server or client reports a later commit. It needs replies from most witnesses, unless the absent ones are fewer than a log quorum, and it
-waits 2 s for reports, or 5 s while a server is absent. An address in `--tables` at which the cluster has never had a server counts as an absent witness.
+The disks of former log members can look like a cluster after a power loss. Every table server therefore acts as a *witness*: it stores the highest number
+of changes of the members that it knows. Without `trust`, the election is refused if a witness reports a later change, or if any server or client reports a
+later commit. It needs every member on its bound disk, and fewer absent servers than the smallest quorum that the log can have. It
+waits 2 s for reports, or 5 s while a server is absent. An address in `--tables` at which the cluster has never had a server counts as an absent server.
 
 Such an election skips up to 65,000 epochs at random and is recorded in the topology, so that any later commit of another
 history proves a fork. If `trust` lets it proceed without a member, it skips 975,000 more,

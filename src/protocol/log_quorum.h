@@ -65,9 +65,8 @@ class LogQuorum {
 };
 
 // The table servers other than the log members are witnesses: each stores the newest Topology.log_generation that it
-// knows to be committed. A change of the members ends only once half of them have done so, and any majority of them
-// therefore exposes the logs of former members to a recovery election. See journal/power-loss-recovery.md.
-// With fewer witnesses than this, that majority is all but one of them, which is enough without any stored generation.
+// knows. A recovery election of release 0.3.0 proceeds with most of them, so below cluster version 4 a change of the
+// members ends only once half of them have stored it, unless there are fewer witnesses than this.
 inline constexpr int kMinAwaitedWitnessCount = 5;
 
 }  // namespace tillerkv

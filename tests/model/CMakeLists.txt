@@ -65,8 +65,24 @@ foreach(rule OLD_MAJORITY NEW_MAJORITY COMMITTED_JOINT)
   add_joint_consensus_test(WITHOUT_${rule} fails 7 31 -DWITHOUT_${rule})
 endforeach()
 
-add_test(NAME model_power_loss COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh power_loss holds)
-foreach(rule AWAITED_WITNESSES WITNESS_REPORTS BOUND_WITNESSES WITNESS_MAJORITY)
-  add_test(NAME model_WITHOUT_${rule}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh power_loss fails -DWITHOUT_${rule})
+function(add_power_loss_test name expected_result history old_disk_count)
+  add_test(NAME model_${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh power_loss ${expected_result} -DHISTORY=${history}
+                   -DMAX_OLD_DISK_COUNT=${old_disk_count} ${ARGN})
+endfunction()
+
+add_power_loss_test(power_loss_after_added_servers holds 1 8)
+add_power_loss_test(power_loss_after_resize holds 2 8)
+add_power_loss_test(power_loss_after_move holds 3 8)
+set(earlier_rule -DWITNESS_MAJORITY_RULE -DCURRENT_MEMBERS_RECEIVE_ALL_RECORDS)
+add_power_loss_test(witness_majority_after_move holds 3 1 ${earlier_rule})
+add_power_loss_test(witness_majority_after_added_servers fails 1 1 ${earlier_rule})
+add_power_loss_test(witness_majority_after_resize fails 2 1 ${earlier_rule})
+add_power_loss_test(witness_majority_with_old_witnesses fails 3 4 ${earlier_rule})
+add_power_loss_test(witness_majority_with_lagging_member fails 3 1 -DWITNESS_MAJORITY_RULE)
+foreach(rule BOUND_MEMBER_DISKS GENERATION_BEFORE_ACKNOWLEDGEMENT LISTED_MEMBERS)
+  add_power_loss_test(WITHOUT_${rule} fails 1 8 -DWITHOUT_${rule})
 endforeach()
+add_power_loss_test(WITHOUT_SMALLEST_QUORUM fails 2 8 -DWITHOUT_SMALLEST_QUORUM)
+add_power_loss_test(WITHOUT_INFORMED_MEMBERS fails 3 8 -DWITHOUT_INFORMED_MEMBERS)
+add_power_loss_test(WITHOUT_AWAITED_SERVERS fails 3 8 -DWITHOUT_AWAITED_SERVERS)

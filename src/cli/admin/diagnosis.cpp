@@ -155,8 +155,9 @@ std::string describe_missing_quorum(const ClusterState& state, int missing_count
   if (!unreachable_names.empty()) text += fmt::format(" Start {}.", fmt::join(unreachable_names, ", "));
   if (const std::string command = format_trust_command(state); !command.empty()) {
     text += fmt::format(
-        " Intact disks are verified once all log replicas and most other table servers run. If that cannot happen, run "
-        "`{}`. It can lose commits if one of those disks is empty or an old copy.",
+        " Intact disks are verified once all log replicas run on their previous disks, and at most one other table "
+        "server is down. If that cannot happen, run `{}`. It can lose commits if one of those disks is empty or an old "
+        "copy, or if the log has moved to servers that are down.",
         command);
   }
   return text;

@@ -8,6 +8,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "protocol/failure_domains.h"
 #include "protocol/log_quorum.h"
 #include "table/placement/name_list.h"
@@ -198,8 +199,10 @@ void enter_joint_topology(const ClusterView& view, proto::Topology& next) {
   next.mutable_log_incoming()->Swap(next.mutable_log_learners());
 }
 
+// Only the recovery elections of release 0.3.0 rely on this.
 bool is_generation_witnessed(const ClusterView& view) {
   const proto::Topology& topology = *view.topology;
+  if (get_cluster_version(topology) >= kClusterVersion4) return true;
   int witness_count = 0;
   int informed_count = 0;
   for (const proto::Server& server : topology.servers()) {

@@ -12,6 +12,8 @@ namespace {
 using proto::Message;
 using Trigger = bool (*)(const SimulatedFrame&);
 
+constexpr Duration kOperatorInterval = 1s;
+
 template <Message::BodyCase type>
 bool has_type(const SimulatedFrame& frame) {
   return frame.get_type() == type;
@@ -96,6 +98,36 @@ void FaultInjector::remove_faults() {
   is_active_ = false;
   trigger_ = nullptr;
   for (auto& [id, remove_fault] : std::exchange(removal_tasks_, {})) remove_fault();
+  watch_elections();
+}
+
+// The operator's part in a recovery with an empty member, which no election may complete by itself.
+void FaultInjector::watch_elections() {
+  scheduler_.schedule_task(kOperatorInterval, [this] {
+    Message request;
+    request.mutable_node_status_request();
+    monitor_.send_request(cluster_.get_nodes().front(), std::move(request), [this](const Result<Message>& reply) {
+      if (reply && reply->node_status().leader_address().empty() &&
+          reply->node_status().election_failure_reason().contains("cannot prove that the log has not moved")) {
+        trust_intact_members();
+      }
+      watch_elections();
+    });
+  });
+}
+
+void FaultInjector::trust_intact_members() {
+  count_probe("operator_trusted_intact_members");
+  erase_recovered_losses();
+  for (Machine& table : cluster_.get_tables()) {
+    if (log_losses_.contains(table.name) ||
+        !contains_name(monitor_.get_log_status(table).topology().log_members(), table.name)) {
+      continue;
+    }
+    Message request;
+    request.mutable_trust_request();
+    monitor_.send_request(table, std::move(request), [](const Result<Message>&) {});
+  }
 }
 
 void FaultInjector::schedule_next_fault() {
@@ -181,7 +213,7 @@ Machine& FaultInjector::draw_machine(Target target) {
                                                        : random_.draw_element(topology.servers()).name());
 }
 
-bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows) {
+void FaultInjector::erase_recovered_losses() {
   std::erase_if(log_losses_, [&](const auto& loss) {
     return damage_counts_[loss.first] == 0 &&
            monitor_.has_log_caught_up(*cluster_.find_machine(loss.first), loss.second);
@@ -191,6 +223,10 @@ bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows
     return damage_counts_[loss.first] == 0 && !lost_table.row_faults.is_corrupt &&
            lost_table.rows.damaged_ranges.empty() && monitor_.have_rows_caught_up(lost_table, loss.second);
   });
+}
+
+bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows) {
+  erase_recovered_losses();
   if (loses_log && pending_trust_names_.contains(table.name)) return false;
   const auto count_others = [&](const Losses& losses) {
     return static_cast<int>(losses.size() - losses.count(table.name));

@@ -51,9 +51,12 @@ class FaultInjector {
 
   static const std::vector<FaultKind>& list_fault_kinds();
   void schedule_next_fault();
+  void watch_elections();
+  void trust_intact_members();
   void arm_trigger(bool is_election_only);
   void inject_fault(Machine* preferred_machine);
   Machine& draw_machine(Target target);
+  void erase_recovered_losses();
   // Returns false if the cluster need not tolerate that `table` loses this state now.
   bool reserve_loss(Machine& table, bool loses_log, bool loses_rows);
   Task make_restart_task(Machine& machine);

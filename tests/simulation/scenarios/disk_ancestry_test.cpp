@@ -54,11 +54,13 @@ TEST_P(DiskAncestryTest, OnlyDescendantOfBoundDiskIsIntact) {
   start_nodes();
   run_for(6s);
   ASSERT_EQ(read_item(), "no_leader");
+  EXPECT_THAT(get_node_status(get_node()).election_failure_reason(), testing::HasSubstr("at least 2 intact disks"));
 
   get_cluster().cut_power(original);
   get_cluster().replace_disk(original, SimulatedCluster::copy_disk(copy));
   start_tables({0});
   run_for(6s);
+  trust_intact_tables({0, 1});
   EXPECT_EQ(read_item(), "confirmed");
 }
 

@@ -232,6 +232,7 @@ TEST_F(DiskBindingTest, TrustedDiskThatMissedItsBindingStaysIntact) {
   get_cluster().replace_disk(get_table(1), {});
   start_tables({1, 2});
   start_nodes();
+  trust_intact_tables({2});
   EXPECT_EQ(read_item(), "confirmed");
 }
 
@@ -249,6 +250,7 @@ TEST_F(DiskBindingTest, DiskStaysIntactThroughRebootsBeforeAndAfterMissedBinding
   get_cluster().replace_disk(get_table(1), {});
   start_tables({1});
   start_nodes();
+  trust_intact_tables({0, 2});
   EXPECT_EQ(read_item(), "confirmed");
 }
 

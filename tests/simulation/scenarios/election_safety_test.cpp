@@ -2,7 +2,7 @@
 #include "common/test_hooks.h"
 #include "protocol/log_record.h"
 #include "protocol/topology.h"
-#include "tests/simulation/scenarios/scenario.h"
+#include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -223,7 +223,7 @@ TEST_F(ElectionSafetyTest, QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch) {
   EXPECT_EQ(get_value(connect_client(get_leader()), "item"), std::nullopt);
 }
 
-using MemberDiscoveryTest = Scenario;
+using MemberDiscoveryTest = IdentityTest;
 
 TEST_F(MemberDiscoveryTest, ElectionFindsMemberThatOnlyLostLogsNamed) {
   ClusterOptions options = get_default_options();
@@ -246,6 +246,7 @@ TEST_F(MemberDiscoveryTest, ElectionFindsMemberThatOnlyLostLogsNamed) {
   release_frames();
   for (Machine* machine : get_cluster().get_machines()) get_cluster().start_process(*machine);
 
+  trust_intact_tables({0, 3});
   EXPECT_EQ(get_value(connect_client(get_follower()), "item"), "confirmed");
   EXPECT_GT(probe_counts["election_searched_for_members"], 0);
 }

@@ -36,6 +36,13 @@ class IdentityTest : public Scenario {
     request.mutable_trust_request();
     ASSERT_TRUE(require_value(wait_for(send_request(table, request))).log_status().is_verified());
   }
+  // Requires that the election finds a quorum of intact disks, and waits only because another member is empty.
+  void trust_intact_tables(std::initializer_list<int> indexes) {
+    run_for(4s);
+    ASSERT_THAT(get_node_status(get_node()).election_failure_reason(),
+                testing::HasSubstr("cannot prove that the log has not moved"));
+    for (const int index : indexes) trust_table(get_table(index));
+  }
   void drain_table(int index) {
     proto::AdminRequest request;
     request.set_drain_server(get_table(index).name);

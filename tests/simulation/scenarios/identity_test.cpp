@@ -62,6 +62,7 @@ TEST_F(DiskIdentityTest, DiskStaysBoundThroughManyRebootsWithoutItsBindingRecord
   release_frames();
   start_tables({0, 1, 2});
   start_nodes();
+  trust_intact_tables({0, 1});
   EXPECT_EQ(read_item(), "confirmed");
 }
 

@@ -22,9 +22,14 @@ class JointConsensusTest : public IdentityTest {
                30s);
   }
 
-  // The log grows from tables 0 to 2 to tables 0 to 4, and stays joint because most witnesses are down.
+  // The log grows from tables 0 to 2 to tables 0 to 4. Cluster version 3 keeps it joint while most witnesses are down.
   void start_joint_topology() {
-    start_idle_cluster(8, 0);
+    ClusterOptions options = get_default_options();
+    options.table_count = 8;
+    options.table.shard.version_retention = 2s;
+    options.table.shard.pin_duration = 1s;
+    options.cluster_version = kMinClusterVersion;
+    start_cluster(options, /*has_workload=*/false);
     write_item("first");
     kill_tables({5, 6, 7});
     run_for(1s);
@@ -59,6 +64,7 @@ TEST_F(JointConsensusTest, ChangeEndsAfterPowerLossWithErasedMember) {
   get_cluster().replace_disk(get_table(1), {});
   start_tables({0, 1, 2, 3, 4, 5, 6, 7});
   start_nodes();
+  trust_intact_tables({0, 2, 3});
   EXPECT_EQ(read_item(), "second");
   wait_for_log_size(5);
 }

@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/test_hooks.h"
-#include "tests/simulation/scenarios/scenario.h"
+#include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -9,7 +9,7 @@ namespace {
 constexpr int kRowCount = 12;
 
 // The rows are not flushed before the final checks, so a restarted shard replica reads every record from a log disk.
-class LogReadErrorTest : public Scenario {
+class LogReadErrorTest : public IdentityTest {
  protected:
   void SetUp() override {
     ClusterOptions options = get_default_options();
@@ -186,6 +186,7 @@ TEST_F(AddedMemberReadErrorTest, TopologyOfFormerMemberMakesNoTruncatedLogObsole
   restart_tables({0, 1, 2, 3});
   EXPECT_FALSE(get_log_status(3).has_lost_state());
   for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
+  trust_intact_tables({1, 3});
   expect_all_rows();
 }
 

@@ -13,21 +13,33 @@ class PowerLossTest : public IdentityTest {
     skip_final_checks();
     write_item("old");
     run_for(1s);
-    std::vector<DiskCopy> copies;
-    for (const Machine& table : get_cluster().get_tables()) copies.push_back(SimulatedCluster::copy_disk(table));
+    const std::vector<DiskCopy> copies = copy_disks();
     kill_tables({0});
     run_before_move();
-    for (const int index : {0, 1}) {
-      replace_log_member(get_table(index), get_table(index + 3));
-      run_for(500ms);
-    }
-    write_item("confirmed");
-    cut_all_power();
-    for (int index = 0; index < std::ssize(copies); ++index) get_table(index).rows = copies[index].rows;
+    for (const int index : {0, 1}) move_log(index, index + 3);
+    cut_power_after_commit(copies);
     get_cluster().replace_disk(get_table(1), {});
     get_cluster().replace_disk(get_table(2), copies[2]);
     start_tables({0, 1, 2});
     start_nodes();
+  }
+
+  std::vector<DiskCopy> copy_disks() {
+    std::vector<DiskCopy> copies;
+    for (const Machine& table : get_cluster().get_tables()) copies.push_back(SimulatedCluster::copy_disk(table));
+    return copies;
+  }
+
+  void move_log(int old_index, int new_index) {
+    replace_log_member(get_table(old_index), get_table(new_index));
+    run_for(500ms);
+  }
+
+  // Commits "confirmed" and cuts the power. No server has flushed rows since `copies` were made.
+  void cut_power_after_commit(const std::vector<DiskCopy>& copies) {
+    write_item("confirmed");
+    cut_all_power();
+    for (int index = 0; index < std::ssize(copies); ++index) get_table(index).rows = copies[index].rows;
   }
 
   void expect_no_leader(const std::string& reason) {
@@ -37,15 +49,141 @@ class PowerLossTest : public IdentityTest {
   }
 };
 
-TEST_F(PowerLossTest, ResumesOnceMostOtherServersReturn) {
+TEST_F(PowerLossTest, ResumesOnceAllButOneOtherServerReturn) {
   start_idle_cluster(43, 0);
   write_item("confirmed");
   cut_all_power();
-  for (int index = 0; index < 23; ++index) start_tables({index});
+  for (int index = 0; index < 41; ++index) start_tables({index});
   start_nodes();
-  expect_no_leader("most other table servers");
-  start_tables({23});
+  expect_no_leader("start 1 of table41, table42");
+  start_tables({41});
   EXPECT_EQ(read_item(), "confirmed");
+}
+
+TEST_F(PowerLossTest, TrustResumesWithoutOtherServers) {
+  start_idle_cluster(5, 0);
+  write_item("confirmed");
+  cut_all_power();
+  start_tables({0, 1, 2});
+  start_nodes();
+  expect_no_leader("start 1 of table3, table4");
+  for (const int index : {0, 1}) trust_table(get_table(index));
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+// The three disks have the same content as in EmptyMemberProvesNothingAboutAddedServers.
+TEST_F(PowerLossTest, TrustResumesWithEmptyMember) {
+  start_idle_cluster(3, 0);
+  write_item("confirmed");
+  cut_all_power();
+  get_cluster().replace_disk(get_table(1), {});
+  start_tables({0, 1, 2});
+  start_nodes();
+  expect_no_leader("log member table1 has an empty or replaced disk");
+  for (const int index : {0, 2}) trust_table(get_table(index));
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+TEST_F(PowerLossTest, EmptyMemberProvesNothingAboutAddedServers) {
+  start_idle_cluster(3, 2);
+  skip_final_checks();
+  write_item("old");
+  run_for(1s);
+  const std::vector<DiskCopy> copies = copy_disks();
+  for (const int index : {0, 1}) {
+    kill_tables({index});
+    start_tables({index + 3});
+    run_for(3s);
+    move_log(index, index + 3);
+  }
+  cut_power_after_commit(copies);
+  get_cluster().replace_disk(get_table(1), {});
+  get_cluster().replace_disk(get_table(2), copies[2]);
+  start_tables({0, 1, 2});
+  start_nodes();
+  expect_no_leader("log member table1 has an empty or replaced disk");
+}
+
+// One current member has missed the change and another is empty, so a single absent server holds the later commits.
+TEST_F(PowerLossTest, EmptyMemberProvesNothingAboutOneAbsentServer) {
+  start_idle_cluster(4, 0);
+  skip_final_checks();
+  write_item("old");
+  run_for(1s);
+  const std::vector<DiskCopy> copies = copy_disks();
+  kill_tables({2});
+  move_log(0, 3);
+  cut_power_after_commit(copies);
+  get_cluster().replace_disk(get_table(0), copies[0]);
+  get_cluster().replace_disk(get_table(1), {});
+  start_tables({0, 1, 2});
+  start_nodes();
+  expect_no_leader("log member table1 has an empty or replaced disk");
+  start_tables({3});
+  for (const int index : {2, 3}) trust_table(get_table(index));
+  run_for(3s);
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+TEST_F(PowerLossTest, OldCopiesWaitForAbsentPairDespiteOldWitnesses) {
+  start_idle_cluster(8, 0);
+  skip_final_checks();
+  write_item("old");
+  run_for(1s);
+  const std::vector<DiskCopy> copies = copy_disks();
+  kill_tables({0});
+  for (const int index : {0, 1}) move_log(index, index + 3);
+  cut_power_after_commit(copies);
+  for (const int index : {1, 2, 5, 6, 7}) get_cluster().replace_disk(get_table(index), copies[index]);
+  start_tables({0, 1, 2, 5, 6, 7});
+  start_nodes();
+  expect_no_leader("start 1 of table3, table4");
+  start_tables({3, 4});
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+TEST_F(PowerLossTest, FiveFormerMembersWaitForQuorumOfThree) {
+  ClusterOptions options = get_default_options();
+  options.table_count = 7;
+  options.log_member_count = 5;
+  start_cluster(options, /*has_workload=*/false);
+  skip_final_checks();
+  write_item("old");
+  run_for(1s);
+  const std::vector<DiskCopy> copies = copy_disks();
+  kill_tables({0, 1});
+  run_for(1s);
+  proto::AdminRequest request;
+  request.set_resize_log(3);
+  require_value(execute_admin(request));
+  wait_until([&] { return get_monitor().get_topology().log_members_size() == 3; }, 30s);
+  for (const int index : {3, 4}) move_log(index, index + 2);
+  cut_power_after_commit(copies);
+  for (const int index : {2, 3, 4}) get_cluster().replace_disk(get_table(index), copies[index]);
+  start_tables({0, 1, 2, 3, 4});
+  start_nodes();
+  expect_no_leader("start 1 of table5, table6");
+  start_tables({5, 6});
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+// Damage can remove the record from the log, and leaves the state.
+TEST_F(PowerLossTest, MemberStoresGenerationWithUncommittedChange) {
+  start_idle_cluster(4, 0);
+  write_item("confirmed");
+  const std::uint64_t generation = get_monitor().get_topology().log_generation();
+  intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
+    if (!has_records(frame) || frame.target_address == get_table(0).address) return false;
+    const proto::Message message = frame.decode_message();
+    return std::ranges::any_of(message.append_request().records(), [this](const std::string& bytes) {
+      return !get_monitor().get_topology().log_learners().empty() && (*LogRecord::parse(bytes))->changes_topology() &&
+             (*LogRecord::parse(bytes))->get_header().index > get_monitor().get_topology().index();
+    });
+  });
+  start_log_replacement(get_table(1), get_table(3));
+  wait_until([&] { return get_monitor().get_log_status(get_table(0)).topology().is_log_joint(); });
+  ASSERT_FALSE(get_monitor().get_topology().is_log_joint());
+  EXPECT_EQ(get_monitor().get_log_status(get_table(0)).witness_record().log_generation(), generation + 1);
 }
 
 TEST_F(PowerLossTest, WitnessesPreventElectionByFormerMembers) {
@@ -59,14 +197,22 @@ TEST_F(PowerLossTest, WitnessesPreventElectionByFormerMembers) {
 TEST_F(PowerLossTest, FormerMembersWithoutWitnessesElectNoLeader) {
   start_former_members([this] { kill_tables({7, 8}); });
   start_tables({7, 8});
-  expect_no_leader("most other table servers");
+  expect_no_leader("may have moved to absent table servers");
 }
 
 TEST_F(PowerLossTest, ErasedServersAreNoWitnesses) {
   start_former_members();
   for (const int index : {5, 6, 7, 8}) get_cluster().replace_disk(get_table(index), {});
   start_tables({5, 6, 7, 8});
-  expect_no_leader("most other table servers");
+  expect_no_leader("may have moved to absent table servers");
+}
+
+TEST_F(PowerLossTest, ChangeOfMembersEndsWhileMostOtherServersAreDown) {
+  start_idle_cluster(9, 0);
+  kill_tables({5, 6, 7, 8});
+  run_for(1s);
+  move_log(0, 3);
+  EXPECT_FALSE(is_log_changing(get_monitor().get_topology()));
 }
 
 }  // namespace

@@ -64,19 +64,27 @@ std::vector<std::string> find_absent_servers(const ReplicaDiscovery& discovery, 
   return names;
 }
 
-// A server on another disk than the bound one has lost what it had witnessed.
-bool has_witness_majority(const ReplicaDiscovery& discovery, const proto::Topology& topology, const Statuses& pre_votes,
-                          std::size_t absent_count) {
-  std::size_t bound_count = 0;
-  std::size_t unbound_count = 0;
-  for (const proto::Server& server : topology.servers()) {
-    const auto status = pre_votes.find(server.name());
-    if (status == pre_votes.end() || contains_name(topology.log_members(), server.name())) continue;
-    const ReplicaDiscovery::Replica* replica = discovery.find_replica(server.name());
-    ++(replica && descends_from_bound_disk(server, replica->link->get_peer(), status->second) ? bound_count
-                                                                                              : unbound_count);
+// A quorum of the members stores each change of the members, in its log and in its WitnessRecord. A new disk has lost
+// both, and one old copy beside it would then hide the change.
+Result<void> check_member_disks(const ReplicaDiscovery& discovery, const proto::Topology& topology,
+                                const Statuses& pre_votes) {
+  for (const std::string& name : topology.log_members()) {
+    const auto status = pre_votes.find(name);
+    const ReplicaDiscovery::Replica* replica = discovery.find_replica(name);
+    if (status != pre_votes.end() && replica) {
+      const proto::Server& server = *find_server(topology, name);
+      const bool is_known_disk = server.disk_id() == 0
+                                     ? !status->second.has_lost_state()
+                                     : descends_from_disk(server.disk_id(), replica->link->get_peer(), status->second);
+      if (is_known_disk || !is_safeguard_enabled("bound_member_disks")) continue;
+    }
+    count_probe("recovery_awaits_member_disk");
+    return make_error(ErrorCode::no_leader,
+                      "log member {} has an empty or replaced disk, so {} cannot prove that the log has not moved; "
+                      "start all other table servers, and if no leader is elected, use `tillerkv trust`",
+                      name, fmt::join(topology.log_members(), ", "));
   }
-  return bound_count > absent_count + unbound_count || !is_safeguard_enabled("witness_majority");
+  return {};
 }
 
 }  // namespace
@@ -90,14 +98,17 @@ Result<void> check_recovery(ReplicaDiscovery& discovery, const StoreOptions& opt
   // A new cluster has no earlier membership.
   if (adopted.last_index() == kGenesisPoint.index || !is_safeguard_enabled("recovery_delay")) return {};
   const std::vector<std::string> absent_servers = find_absent_servers(discovery, topology, pre_votes);
-  const bool may_hide_quorum = std::ssize(absent_servers) >= std::max(2, LogQuorum(topology).get_majority_size());
-  if (may_hide_quorum && !has_witness_majority(discovery, topology, pre_votes, absent_servers.size())) {
+  // The log can shrink to kMinLogReplicaCount members, but no further.
+  const int min_quorum_size = std::min(kMinLogReplicaCount / 2 + 1, LogQuorum(topology).get_majority_size());
+  if (std::ssize(absent_servers) >= min_quorum_size && is_safeguard_enabled("absent_quorum")) {
     count_probe("recovery_awaits_absent_quorum");
     return make_error(ErrorCode::no_leader,
-                      "the log members {} are unverified, and most other table servers must confirm that the log has "
-                      "not moved; start more of {}",
-                      fmt::join(topology.log_members(), ", "), fmt::join(absent_servers, ", "));
+                      "the log members {} are unverified, and the log may have moved to absent table servers; start "
+                      "{} of {}",
+                      fmt::join(topology.log_members(), ", "), std::ssize(absent_servers) - min_quorum_size + 1,
+                      fmt::join(absent_servers, ", "));
   }
+  RETURN_IF_ERROR(check_member_disks(discovery, topology, pre_votes));
   const Duration delay = absent_servers.empty() ? options.recovery_delay : options.absent_server_delay;
   for (const std::string& name : topology.log_members()) {
     const ReplicaDiscovery::Replica* replica = discovery.find_replica(name);
@@ -107,7 +118,6 @@ Result<void> check_recovery(ReplicaDiscovery& discovery, const StoreOptions& opt
                         to_milliseconds(delay));
     }
   }
-  if (may_hide_quorum) count_probe("recovery_with_witness_majority");
   return {};
 }
 
