@@ -29,7 +29,8 @@ twice or not at all. They now stay unvalidated only while all reads of the attem
 ## Queues
 
 `enqueue` must not read, so it cannot remove the schedule row of the message that it replaces. The consumer discards a schedule row whose
-time or random token differs from the message's. With the time alone, a replacement took the position of its predecessor.
+time or token differs from the message's. With the time alone, a replacement took the position of its predecessor. The token is a hash of the
+commit's identity, because a repeated commit must have the same writes.
 A claim moves the message to the time at which the claim expires, so expiry needs no further mechanism.
 
 | asyncio consumers | Time per message |
@@ -39,8 +40,7 @@ A claim moves the message to the time at which the claim expires, so expiry need
 | One with `concurrency` 64 | 0.14 to 0.18 ms |
 | One with `concurrency` 256 | 0.11 to 0.12 ms |
 
-Separate consumers compete for the same first row, so `concurrency` gains far more. Its default is still 1: that keeps the order, and a handler
-that crashes its process then uses up no attempts of other messages.
+Separate consumers compete for the same first row, so `concurrency` gains far more. Its default is still 1: that keeps the order.
 
 ## Node.js and fake timers
 

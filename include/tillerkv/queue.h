@@ -34,7 +34,8 @@ struct QueueMessage {
 };
 
 struct ConsumeOptions {
-  // After this many failed or expired attempts, a message moves to the queue whose name is `queue` + "/dead".
+  // After this many attempts in which its own handler has failed, timed out or crashed, a message moves to the queue
+  // whose name is `queue` + "/dead".
   std::uint32_t max_attempts = 5;
   // The number of messages that are claimed together and handled concurrently: 1 to 1,024.
   std::uint32_t concurrency = 1;
@@ -57,10 +58,11 @@ class QueueConsumer {
 
   // Waits for messages that are due. Yields nothing after stop_claims, or once the source is closed.
   Future<std::vector<std::string>> claim_messages() const;
-  // Removes the message in `transaction`. Yields nothing if it has been replaced, cancelled or claimed again.
+  // Removes the message in `transaction`. Yields nothing if it has been replaced, cancelled, released or claimed again.
   Future<std::optional<QueueMessage>> take_message(const Transaction& transaction, std::string_view claim) const;
-  // Schedules the next attempt.
+  // Completes once the next attempt is scheduled. The attempt does not count if the run is still in progress.
   Future<void> release_claim(std::string_view claim) const;
+  // Also releases the claims for which take_message has not been called, as do a close and this object's destruction.
   void stop_claims() const;
   Timeout get_timeout() const;
 

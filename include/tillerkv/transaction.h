@@ -134,6 +134,7 @@ class Transaction : public Reader {
   void abandon_run() const;
 
  private:
+  friend QueueConsumer;
   friend RunRecord;
 };
 

@@ -60,6 +60,7 @@ Future<void> ClientCore::finish_calls(Timeout timeout) {
   const auto complete = [](const Promise<void>& promise) { promise.set_result({}); };
   return start_operation<void>(
       [this, complete, limit = compute_deadline(timeout)](Promise<void> promise) {
+        closing_source_.request_stop();
         session_services_->leases.set_finishing_calls(true);
         wait_for_calls(*this, calls_, limit, [this, complete, promise = std::move(promise)] {
           session_services_->leases.set_finishing_calls(false);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "client/connection/request_dispatcher.h"
@@ -60,6 +61,10 @@ class ClientCore {
   Instant compute_deadline(Timeout timeout) const;
   Counters& get_counters() { return counters_; }
   CallTracker& get_calls() { return calls_; }
+  // Gets a stop request on the loop when finish_calls starts to wait. Its callbacks may start cleanup calls.
+  std::stop_token get_closing_token() const {
+    return is_lost_by_fork() ? std::stop_token() : closing_source_.get_token();
+  }
   // See Database::finish_calls.
   Future<void> finish_calls(Timeout timeout);
   // Returns false, and drops `task`, if the client is closing.
@@ -144,6 +149,7 @@ class ClientCore {
   bool allows_inline_calls_ = false;
   Counters counters_;
   CallTracker calls_;
+  std::stop_source closing_source_;
   std::atomic<std::size_t> posted_operation_count_ = 0;
 
   std::mutex post_mutex_;  // Guards this group.

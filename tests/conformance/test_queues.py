@@ -1,12 +1,15 @@
 """Timers and mail: each message takes effect once, and never early."""
 
 import concurrent.futures
+import contextlib
+import json
 import signal
 import threading
 import time
 
 import pytest
 from local_cluster import wait_until
+from process_support import run_binary
 
 import tillerkv
 
@@ -59,6 +62,20 @@ def test_replacement_takes_its_own_position(db, source, executor):
     executor.submit(source.consume, b"mail", log_message)
     wait_for_value(db, b"1")
     assert read_log(db) == [b"2", b"1"]
+
+
+def test_repeated_commit_of_a_message_with_an_id_gets_its_outcome(db, connect, shared_cluster, client_id, executor):
+    def commit_message(database, sequence, value=b"receipt", message_id=b"order"):
+        tx = database.begin()
+        tx.enqueue(b"mail", value, message_id=message_id)
+        return tx.commit(client_id, sequence)
+
+    assert commit_message(db, 1) == commit_message(connect(shared_cluster.addresses), 1)
+    commit_message(db, 2, b"other", None)
+    commit_message(db, 3)
+    executor.submit(db.consume, b"mail", log_message)
+    wait_for_value(db, b"receipt")
+    assert read_log(db) == [b"other", b"receipt"]
 
 
 def test_timer_can_be_replaced_and_cancelled(db, source, executor):
@@ -173,3 +190,68 @@ def test_competing_consumers_apply_each_message_once_across_a_failover(connect, 
     disposable_cluster.send_signal([leader_address], signal.SIGKILL)
     wait_until(lambda: not db.snapshot().get_range(b"mail", b"maim"), "an empty queue")
     assert sorted(read_log(db)) == values
+
+
+@pytest.mark.parametrize("closed_class", ["Database", "Session"])
+def test_close_uses_no_attempt_and_keeps_the_order(db, connect, shared_cluster, client_id, executor, closed_class):
+    values = [b"%03d" % index for index in range(120)]
+    db.run(lambda tx: [tx.enqueue(b"mail", value) for value in values])
+    while db.snapshot().get_range(b"mail\0", b"mail\1", 1):
+        has_started = threading.Event()
+        database = connect(shared_cluster.addresses)
+        source = database if closed_class == "Database" else database.open_session(client_id)
+
+        def log_and_signal(tx, message):
+            log_message(tx, message)
+            has_started.set()
+
+        consumer = executor.submit(source.consume, b"mail", log_and_signal, 1e6, max_attempts=1)
+        assert has_started.wait(TIMEOUT)
+        # Spreads the closes over the phases of a claim.
+        for _ in range(len(read_log(db)) % 4):
+            db.snapshot()
+        source.close()
+        assert consumer.result(TIMEOUT) is None
+        database.close()
+    assert read_log(db) == values
+
+
+@contextlib.contextmanager
+def reserve_prefix(cluster, prefix, directory):
+    path = directory / "rows.jsonl"
+    path.write_text(json.dumps({"key": prefix + "imported", "value": ""}) + "\n")
+    command = ["import", "--addresses", cluster.addresses, "--prefix", prefix]
+    result = run_binary(*command, "--job", directory.name, "--part", "0/2", path)
+    assert result.returncode == 0, result.stderr
+    try:
+        yield
+    finally:
+        assert run_binary(*command, "--abort").returncode == 0
+
+
+def test_reserved_range_uses_no_attempt_and_blocks_no_other_message(db, source, shared_cluster, executor, tmp_path):
+    def store_message(tx, message):
+        attempt_counts.append(message.attempt_count)
+        tx.set(message.value, b"")
+        log_message(tx, message)
+
+    attempt_counts = []
+    db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"player/gift", b"other")])
+    with reserve_prefix(shared_cluster, "player/", tmp_path):
+        executor.submit(source.consume, b"mail", store_message, max_attempts=1)
+        wait_for_value(db, b"other")
+        wait_until(lambda: len(attempt_counts) >= 3, "another call of the handler")
+    wait_for_value(db, b"player/gift")
+    assert set(attempt_counts) == {1}
+
+
+def test_consumer_removes_the_rows_of_replaced_timers_before_their_time(db, executor):
+    def set_timers(tx):
+        for index in range(300):
+            tx.enqueue(b"mail", b"reminder", time.time() + 1e6, b"%d" % (index % 3))
+        tx.cancel_message(b"mail", b"0")
+        tx.enqueue(b"mail", b"anonymous", time.time() + 1e6)
+
+    db.run(set_timers)
+    executor.submit(db.consume, b"mail", log_message)
+    wait_until(lambda: len(db.snapshot().get_range(b"mail", b"maim")) == 5, "the removal of the outdated rows")

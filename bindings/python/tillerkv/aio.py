@@ -451,9 +451,14 @@ class _TransactionSource(_common.SourceBase):
         """Claims up to `concurrency` messages together, and handles them concurrently."""
 
         async def call_handler(claim: bytes, tx: Transaction) -> object:
-            fields = await _wait_for(consumer.take_message(tx._transaction, claim), tx._run_call)
-            result = fields and handler(tx, _common.Message(*fields))
-            return await result if inspect.isawaitable(result) else result
+            try:
+                fields = await _wait_for(consumer.take_message(tx._transaction, claim), tx._run_call)
+                result = fields and handler(tx, _common.Message(*fields))
+                return await result if inspect.isawaitable(result) else result
+            except asyncio.CancelledError:
+                if task and task.cancelling() > cancel_count:
+                    consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
+                raise
 
         async def handle_claim(claim: bytes) -> None:
             try:
@@ -465,6 +470,8 @@ class _TransactionSource(_common.SourceBase):
         if not callable(handler):
             raise TypeError(f"handler must be a function, not {handler!r:.100}")
         consumer = _native.QueueConsumer(self._source, queue, max_attempts, concurrency, timeout)
+        task = asyncio.current_task()
+        cancel_count = task.cancelling() if task else 0
         try:
             while claims := await _wait_for(consumer.claim_messages()):
                 await asyncio.gather(*map(handle_claim, claims))

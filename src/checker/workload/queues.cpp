@@ -52,8 +52,7 @@ class QueueAction {
     const std::string value = fmt::format("{}.{}", due_ms, recorder_.create_serial_number());
     transaction.set(make_pending_key(id.value_or(value)), value);
     const std::chrono::system_clock::time_point due_time{std::chrono::milliseconds(due_ms)};
-    co_return client::enqueue_with_token(transaction.get_transaction(), queue_, value, {due_time, id},
-                                         recorder_.draw_below(UINT64_MAX));
+    co_return transaction.get_transaction().enqueue(queue_, value, {due_time, id});
   }
 
   Future<void> handle_claim(QueueConsumer consumer, std::string claim, RecordedTransaction& transaction) {
@@ -80,13 +79,8 @@ class QueueAction {
                                  .stop_token = stop_source_.get_token()};
     const QueueConsumer consumer(recorder_.get_database(recorder_.draw_source().database_index), queue_, options);
     client::set_queue_clock(consumer, [this] { return get_time_ms(); });
-    // Each release doubles the delay of the next attempt.
     for (bool may_release = true;; may_release = false) {
       const Result<std::vector<std::string>> claims = co_await consumer.claim_messages();
-      if (!claims && claims.error().code == ErrorCode::out_of_space) {
-        co_await recorder_.sleep_up_to(kMaxPollDelay);
-        continue;
-      }
       if (!claims) recorder_.report_violation(claims.error());
       if (!claims || claims->empty()) co_return {};
       for (const std::string& claim : *claims) {

@@ -1,15 +1,5 @@
-// A queue's rows follow its name and kSeparator. Integers are big-endian, and times are Unix milliseconds.
-//
-//   "t" time(8) versionstamp(12) -> "v" attempt_count(4) value    A message without an ID.
-//   "t" time(8) versionstamp(12) -> "i" token(8) message_id       Outdated unless the next row has this time and token.
-//   "m" message_id               -> time(8) token(8) attempt_count(4) value
-//   "t" time(8) versionstamp(12) -> "d" message_id                A dead letter with an ID, which nothing replaces.
-//   "d" versionstamp(12)         -> attempt_count(4) value        Its body. Both rows have the same versionstamp.
-//
-// A claim counts an attempt, and moves the message to the time at which that attempt expires. It is the new "t" key.
+// The loop of a consumer: it waits for messages that are due, and claims them.
 #include "tillerkv/queue.h"
-
-#include <openssl/rand.h>
 
 #include <algorithm>
 #include <cmath>
@@ -17,76 +7,43 @@
 #include <variant>
 
 #include "client/layers/deterministic_queue.h"
+#include "client/layers/queue_claims.h"
+#include "client/layers/queue_sweeper.h"
 #include "client/transaction/transaction_state.h"
 #include "common/keys.h"
 #include "common/logging.h"
 #include "common/result.h"
 #include "tillerkv/database.h"
-#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
 
+using client::QueueClaims;
+using client::QueueRows;
+using client::StoredMessage;
 using std::chrono::milliseconds;
 
-// It is long so that no binary name, such as one that ends with an integer, extends into the rows of another queue.
-constexpr std::string_view kSeparator{"\0queue/", 7};
-constexpr std::string_view kDeadQueueSuffix = "/dead";
-constexpr std::size_t kTimeBytes = 8;
-constexpr std::size_t kCountBytes = 4;
-constexpr std::size_t kStampBytes = 12;
-// The longest name whose "t" keys are valid.
-constexpr std::size_t kMaxStoredNameBytes = kMaxKeyBytes - kSeparator.size() - 1 - kTimeBytes - kStampBytes;
-// The longest name that has a dead-letter queue. A queue with a longer one is itself such a queue, and retries forever.
-constexpr std::size_t kMaxQueueNameBytes = kMaxStoredNameBytes - kDeadQueueSuffix.size();
-// Each call of `enqueue` draws a random token, and a claim replaces it by this one.
-constexpr std::string_view kClaimToken = "claimed.";
 constexpr std::uint32_t kMaxConcurrency = 1024;
 // Keeps a claim below the size limit of a transaction.
 constexpr std::size_t kMaxClaimBytes = std::size_t{2} << 20;
+// A claim names each key of a message in a conflict range and in up to two writes.
+constexpr std::size_t kKeyCopyCount = 4;
 // While a claim finds only outdated rows, it examines more of them each time, up to this number.
 constexpr std::uint32_t kMaxScanRowCount = 1024;
-constexpr milliseconds kFirstRetryDelay{100};
-constexpr std::uint32_t kMaxRetryDoublings = 9;
-// A watch's timeout uses the monotonic clock, so this bounds the delay after a step of the wall clock.
-constexpr milliseconds kMaxWait = std::chrono::minutes(10);
-
-std::string encode_integer(std::uint64_t integer, std::size_t size) {
-  std::string bytes(size, '\0');
-  for (; size > 0; integer >>= 8) bytes[--size] = static_cast<char>(integer);
-  return bytes;
-}
-
-std::uint64_t decode_integer(std::string_view bytes) {
-  std::uint64_t integer = 0;
-  for (const unsigned char byte : bytes) integer = integer << 8 | byte;
-  return integer;
-}
 
 std::uint64_t read_system_clock() {
   return std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-std::string make_schedule_prefix(std::string_view queue) { return std::string(queue).append(kSeparator) + 't'; }
-std::string make_dead_body_prefix(std::string_view queue) { return std::string(queue).append(kSeparator) + 'd'; }
-std::string make_message_key(std::string_view queue, std::string_view id) {
-  return std::string(queue).append(kSeparator).append("m").append(id);
-}
-
-struct StoredMessage : QueueMessage {
-  std::string body_key;  // Empty without an ID.
-  bool is_replaceable = false;
-};
-
-// A later call may succeed. The call that failed has lasted for its timeout, so a repetition needs no delay.
-bool is_transient(const Error& error) {
-  return error.code == ErrorCode::unknown_outcome || error.code == ErrorCode::timeout ||
-         (error.is_retryable && error.code != ErrorCode::out_of_space);
+void add_key_conflict(const Transaction& transaction, const std::string& key) {
+  std::ignore = transaction.add_read_conflict_range(key, get_successor_key(key));
 }
 
 }  // namespace
 
 struct QueueConsumer::State {
+  using StopCallback = std::stop_callback<std::function<void()>>;
+
   ~State() { stop_source.request_stop(); }
 
   static State& get_state(const QueueConsumer& consumer) { return *consumer.state_; }
@@ -94,171 +51,156 @@ struct QueueConsumer::State {
   auto run_function(Function& function) const {
     return std::visit([&](const auto& alternative) { return alternative.run(function); }, source);
   }
-  std::uint64_t get_row_time(std::string_view key) const {
-    return decode_integer(key.substr(prefix.size(), kTimeBytes));
+  Transaction begin_transaction() const {
+    return std::visit([](const auto& alternative) { return alternative.begin({.allow_stale = true}); }, source);
   }
-  bool is_exhausted(std::uint32_t attempt_count) const {
-    return attempt_count >= options.max_attempts && queue.size() <= kMaxQueueNameBytes;
-  }
-  std::string make_time_prefix(std::uint64_t time) const { return prefix + encode_integer(time, kTimeBytes); }
 
-  // Yields nothing if `row` is outdated.
-  Future<std::optional<StoredMessage>> load_message(const Transaction& transaction, KeyValue row) const;
-  Future<std::optional<StoredMessage>> load_claim(const Transaction& transaction, const std::string& claim) const;
-  static void remove_message(const Transaction& transaction, std::string_view key, const StoredMessage& message);
-  // `index` orders the dead letters of one transaction.
-  void add_dead_letter(const Transaction& transaction, const QueueMessage& message, std::size_t index) const;
-  // Returns the new key.
-  std::string move_message(const Transaction& transaction, std::string_view key, const StoredMessage& message,
-                           std::uint64_t time) const;
-  // Yields nothing if no row is due.
-  Future<std::optional<std::vector<std::string>>> claim_rows(const Transaction& transaction,
-                                                             std::uint32_t row_limit) const;
-  Future<void> wait_for_due_row() const;
+  // Sets `new_claims`. Yields false if no row is due.
+  Future<bool> claim_rows(const Transaction& transaction, std::uint32_t row_limit,
+                          std::vector<QueueClaims::Claim>& new_claims) const;
+  // Yields false if it has stopped waiting for another reason.
+  Future<bool> wait_for_due_row() const;
+  // Starts on the loop.
+  static Future<std::vector<std::string>> claim_messages(std::shared_ptr<State> state);
 
   const std::variant<Database, Session> source;
   const std::string queue;
   const ConsumeOptions options;
-  const std::string prefix = make_schedule_prefix(queue);
+  const bool is_cached = false;
+  const std::shared_ptr<client::ClientCore> core = begin_transaction().get_state().get_shared_core();
   std::stop_source stop_source{};
-  std::stop_callback<std::function<void()>> stop_callback{options.stop_token, [this] { stop_source.request_stop(); }};
+  const std::shared_ptr<QueueClaims> claims = std::make_shared<QueueClaims>(
+      core, queue, QueueClaims::Options{options.max_attempts, is_cached, stop_source.get_token(), read_system_clock});
+  const QueueRows& rows = claims->get_rows();
+  std::optional<client::QueueSweeper> sweeper{};  // Absent while a call of claim_messages uses it.
+  bool has_started = false;
   std::atomic<bool> is_fenced = false;
-  std::function<std::uint64_t()> get_unix_time = read_system_clock;
+  // Each callback has its own references, because its effects may destroy this object.
+  StopCallback release_callback{stop_source.get_token(),
+                                [claims = claims] { std::shared_ptr(claims)->release_unused_claims(); }};
+  StopCallback caller_callback{options.stop_token, [stop = stop_source] { std::stop_source(stop).request_stop(); }};
+  StopCallback closing_callback{core->get_closing_token(),
+                                [stop = stop_source] { std::stop_source(stop).request_stop(); }};
 };
 
 void client::set_queue_clock(const QueueConsumer& consumer, std::function<std::uint64_t()> get_unix_time_ms) {
-  QueueConsumer::State::get_state(consumer).get_unix_time = std::move(get_unix_time_ms);
+  QueueConsumer::State::get_state(consumer).claims->set_clock(std::move(get_unix_time_ms));
 }
 
-Future<std::optional<StoredMessage>> QueueConsumer::State::load_message(const Transaction& transaction,
-                                                                        KeyValue row) const {
-  StoredMessage message;
-  message.is_replaceable = row.value.starts_with('i');
-  std::string body = message.is_replaceable || row.value.starts_with('v') ? row.value.substr(1) : "";
-  if (message.is_replaceable) {
-    const std::string header = encode_integer(get_row_time(row.key), kTimeBytes) + body.substr(0, kClaimToken.size());
-    const std::string id = body.substr(header.size() - kTimeBytes);
-    message.body_key = make_message_key(queue, id);
-    Result<std::optional<std::string>> stored = co_await transaction.get(message.body_key);
-    if (!stored) co_return std::unexpected(std::move(stored.error()));
-    if (!*stored || !(*stored)->starts_with(header)) co_return std::nullopt;
-    message.message_id = id;
-    body = (*stored)->substr(header.size());
-  } else if (row.value.starts_with('d') && row.key.size() >= kStampBytes) {
-    message.body_key = make_dead_body_prefix(queue) + row.key.substr(row.key.size() - kStampBytes);
-    Result<std::optional<std::string>> stored = co_await transaction.get(message.body_key);
-    if (!stored) co_return std::unexpected(std::move(stored.error()));
-    if (!*stored) co_return std::nullopt;
-    message.message_id = row.value.substr(1);
-    body = std::move(**stored);
-  }
-  if (body.size() < kCountBytes || row.key.size() != prefix.size() + kTimeBytes + kStampBytes) {
-    co_return make_error(ErrorCode::invalid_argument, "row {} is not a message of queue {}", quote_key(row.key),
-                         quote_key(queue));
-  }
-  message.attempt_count = decode_integer(std::string_view(body).substr(0, kCountBytes));
-  message.value = std::move(body.erase(0, kCountBytes));
-  co_return message;
-}
-
-Future<std::optional<StoredMessage>> QueueConsumer::State::load_claim(const Transaction& transaction,
-                                                                      const std::string& claim) const {
-  Result<std::optional<std::string>> value = co_await transaction.get(claim);
-  if (!value) co_return std::unexpected(std::move(value.error()));
-  if (!*value) co_return std::nullopt;
-  std::ignore = transaction.clear(claim);
-  Future<std::optional<StoredMessage>> load = load_message(transaction, {claim, std::move(**value)});
-  co_return co_await load;
-}
-
-void QueueConsumer::State::remove_message(const Transaction& transaction, std::string_view key,
-                                          const StoredMessage& message) {
-  std::ignore = transaction.clear(key);
-  if (message.message_id) std::ignore = transaction.clear(message.body_key);
-}
-
-void QueueConsumer::State::add_dead_letter(const Transaction& transaction, const QueueMessage& message,
-                                           std::size_t index) const {
-  const auto set_stamped_row = [&](const std::string& key_prefix, const std::string& value) {
-    std::ignore =
-        transaction.set_versionstamped_key(key_prefix + encode_integer(index, kStampBytes), key_prefix.size(), value);
-  };
-  const std::string dead_queue = queue + std::string(kDeadQueueSuffix);
-  const std::string body = encode_integer(0, kCountBytes) + message.value;
-  set_stamped_row(make_schedule_prefix(dead_queue) + encode_integer(0, kTimeBytes),
-                  message.message_id ? 'd' + *message.message_id : 'v' + body);
-  if (message.message_id) set_stamped_row(make_dead_body_prefix(dead_queue), body);
-}
-
-std::string QueueConsumer::State::move_message(const Transaction& transaction, std::string_view key,
-                                               const StoredMessage& message, std::uint64_t time) const {
-  std::string new_key = make_time_prefix(time).append(key.substr(key.size() - kStampBytes));
-  const std::string body = encode_integer(message.attempt_count, kCountBytes) + message.value;
-  std::ignore = transaction.clear(key);
-  if (!message.message_id) {
-    std::ignore = transaction.set(new_key, 'v' + body);
-  } else if (message.is_replaceable) {
-    std::ignore = transaction.set(new_key, 'i' + std::string(kClaimToken) + *message.message_id);
-    std::ignore = transaction.set(message.body_key, encode_integer(time, kTimeBytes).append(kClaimToken) + body);
-  } else {
-    std::ignore = transaction.set(new_key, 'd' + *message.message_id);
-    std::ignore = transaction.set(message.body_key, body);
-  }
-  return new_key;
-}
-
-Future<std::optional<std::vector<std::string>>> QueueConsumer::State::claim_rows(const Transaction& transaction,
-                                                                                 std::uint32_t row_limit) const {
-  const std::uint64_t now = get_unix_time();
-  // A snapshot read, so that producers cause no conflict.
+Future<bool> QueueConsumer::State::claim_rows(const Transaction& transaction, std::uint32_t row_limit,
+                                              std::vector<QueueClaims::Claim>& new_claims) const {
+  new_claims.clear();
+  const std::uint64_t now = claims->get_unix_time();
+  // Snapshot reads, so that producers and the rows that the claim leaves cause no conflict.
   Future<std::vector<KeyValue>> scan =
-      transaction.get_range(prefix, make_time_prefix(now + 1), row_limit, false, {.snapshot = true});
-  Result<std::vector<KeyValue>> rows = co_await scan;
-  if (!rows) co_return std::unexpected(std::move(rows.error()));
-  if (rows->empty()) co_return std::nullopt;
+      transaction.get_range(rows.get_prefix(), rows.make_time_prefix(now + 1), row_limit, false, {.snapshot = true});
+  Result<std::vector<KeyValue>> due_rows = co_await scan;
+  if (!due_rows) co_return std::unexpected(std::move(due_rows.error()));
   std::vector<Future<std::optional<StoredMessage>>> loads;
-  for (const KeyValue& row : *rows) loads.push_back(load_message(transaction, row));
+  for (const KeyValue& row : *due_rows) loads.push_back(rows.load_message(transaction, row, {.snapshot = true}));
   std::vector<Result<std::optional<StoredMessage>>> messages;
   for (auto& load : loads) messages.push_back(co_await load);  // NOLINT(performance-inefficient-vector-operation)
 
-  std::vector<std::string> claims;
-  std::set<std::string> claimed_ids;
+  std::vector<StoredMessage> batch;
+  std::set<std::string> body_keys;
   std::size_t byte_count = 0;
   for (std::size_t index = 0;
-       index < rows->size() && claims.size() < options.concurrency && byte_count < kMaxClaimBytes; ++index) {
+       index < due_rows->size() && batch.size() < options.concurrency && byte_count < kMaxClaimBytes; ++index) {
     if (!messages[index]) co_return std::unexpected(std::move(messages[index].error()));
     std::optional<StoredMessage>& message = *messages[index];
-    const auto& [key, value] = (*rows)[index];
-    std::ignore = transaction.add_read_conflict_range(key, get_successor_key(key));
-    byte_count += 2 * key.size() + value.size() + (message ? message->value.size() : 0);
-    if (!message || (message->message_id && !claimed_ids.insert(*message->message_id).second)) {
+    // Any message of its batch may have crashed the consumer. Only an attempt of this one alone can tell.
+    const bool is_expired_batch = message && message->is_batched;
+    if (is_expired_batch && !batch.empty()) break;
+    const auto& [key, value] = (*due_rows)[index];
+    add_key_conflict(transaction, key);
+    if (message && message->message_id) add_key_conflict(transaction, message->body_key);
+    byte_count += kKeyCopyCount * (key.size() + (message ? message->body_key.size() : 0)) + value.size() +
+                  (message ? message->value.size() : 0);
+    // Two claims of a replaced message may have the same time and token, and then share its body.
+    if (!message || (message->is_replaceable && !body_keys.insert(message->body_key).second)) {
       std::ignore = transaction.clear(key);
-    } else if (is_exhausted(message->attempt_count++)) {
-      remove_message(transaction, key, *message);
-      add_dead_letter(transaction, *message, index);
-    } else {
-      claims.push_back(
-          move_message(transaction, key, *message, now + std::chrono::ceil<milliseconds>(options.timeout).count()));
+      continue;
     }
+    if (is_expired_batch && message->attempt_count > 0) --message->attempt_count;
+    if (claims->is_exhausted(message->attempt_count++)) {
+      QueueRows::remove_message(transaction, *message);
+      rows.add_dead_letter(transaction, *message, index);
+      continue;
+    }
+    batch.push_back(std::move(*message));
+    if (is_expired_batch) break;
   }
-  co_return claims;
+  const std::uint64_t expiry_time = now + std::chrono::ceil<milliseconds>(options.timeout).count();
+  for (StoredMessage& message : batch) {
+    message.is_batched = batch.size() > 1;
+    new_claims.push_back({rows.move_message(transaction, message, expiry_time), rows.get_row_time(message.key)});
+  }
+  co_return !due_rows->empty();
 }
 
-Future<void> QueueConsumer::State::wait_for_due_row() const {
-  const Transaction reader =
-      std::visit([](const auto& alternative) { return alternative.begin({.allow_stale = true}); }, source);
-  const std::string end = get_prefix_end(prefix);
-  Result<std::vector<KeyValue>> rows = co_await reader.get_range(prefix, end, 1);
-  if (!rows) co_return std::unexpected(std::move(rows.error()));
-  const std::uint64_t now = get_unix_time();
-  const std::uint64_t wake_time =
-      std::min(now + kMaxWait.count(), rows->empty() ? UINT64_MAX : get_row_time(rows->front().key));
-  if (wake_time <= now) co_return {};
-  Future<Version> watch =
-      reader.watch_range(prefix, make_time_prefix(wake_time), {milliseconds(wake_time - now), stop_source.get_token()});
+Future<bool> QueueConsumer::State::wait_for_due_row() const {
+  const Transaction reader = begin_transaction();
+  const std::string end = get_prefix_end(rows.get_prefix());
+  Result<std::vector<KeyValue>> first_rows = co_await reader.get_range(rows.get_prefix(), end, 1);
+  if (!first_rows) co_return std::unexpected(std::move(first_rows.error()));
+  const std::uint64_t now = claims->get_unix_time();
+  const std::uint64_t row_time = first_rows->empty() ? UINT64_MAX : rows.get_row_time(first_rows->front().key);
+  if (row_time <= now) co_return true;
+  // A watch's timeout uses the monotonic clock, so the sweeps also bound the delay after a step of the wall clock.
+  const Duration max_wait = sweeper ? sweeper->get_due_time() - core->compute_deadline({}) : Duration(kDefaultTimeout);
+  const std::uint64_t wake_time = std::min<std::uint64_t>(
+      row_time, now + std::chrono::ceil<milliseconds>(std::max<Duration>(max_wait, 1ms)).count());
+  Future<Version> watch = reader.watch_range(rows.get_prefix(), rows.make_time_prefix(wake_time),
+                                             {milliseconds(wake_time - now), stop_source.get_token()});
   Result<Version> version = co_await watch;
-  if (version || version.error().code == ErrorCode::cancelled) co_return {};
+  if (version) co_return true;
+  if (version.error().code == ErrorCode::cancelled || version.error().code == ErrorCode::timeout) co_return false;
   co_return std::unexpected(std::move(version.error()));
+}
+
+Future<std::vector<std::string>> QueueConsumer::State::claim_messages(std::shared_ptr<State> state) {
+  client::ClientCore& core = *state->core;
+  if (!std::exchange(state->has_started, true)) state->sweeper.emplace(core.compute_deadline({}));
+  std::uint32_t row_limit = state->options.concurrency;
+  std::vector<QueueClaims::Claim> new_claims;
+  const auto claim_rows = [&](Transaction& transaction) {
+    return state->claim_rows(transaction, row_limit, new_claims);
+  };
+  Result<bool> is_row_due = true;
+  while (!state->stop_source.stop_requested()) {
+    if (const Instant now = core.compute_deadline({}); state->sweeper && state->sweeper->get_due_time() <= now) {
+      client::QueueSweeper sweeper = *std::exchange(state->sweeper, std::nullopt);
+      Future<void> sweep =
+          sweeper.sweep_page(state->rows, state->begin_transaction(), state->claims->get_unix_time(), now);
+      std::ignore = co_await sweep;
+      state->sweeper = std::move(sweeper);
+    }
+    if (is_row_due == false) {
+      is_row_due = co_await state->wait_for_due_row();
+    } else {
+      new_claims.clear();
+      is_row_due = co_await state->run_function(claim_rows);
+      const bool is_unknown = !is_row_due && is_row_due.error().code == ErrorCode::unknown_outcome;
+      if (!is_row_due && !is_unknown) new_claims.clear();
+      state->claims->add_claims(new_claims);
+      if (is_unknown || state->stop_source.stop_requested()) {
+        for (const QueueClaims::Claim& claim : new_claims) state->claims->release_unused_claim(claim.key);
+      } else if (!new_claims.empty()) {
+        std::vector<std::string> keys(new_claims.size());
+        std::ranges::transform(new_claims, keys.begin(), &QueueClaims::Claim::key);
+        co_return keys;
+      }
+      row_limit = is_row_due == true ? std::min(2 * row_limit, kMaxScanRowCount) : state->options.concurrency;
+    }
+    if (is_row_due) continue;
+    if (is_row_due.error().code == ErrorCode::closed) break;
+    if (!client::is_temporary_error(is_row_due.error().code)) co_return std::unexpected(std::move(is_row_due.error()));
+    std::ignore = co_await client::wait_before_retry(core);
+  }
+  if (state->is_fenced)
+    co_return make_error(ErrorCode::session_fenced, "the session that consumes queue {} is fenced",
+                         quote_key(state->queue));
+  co_return {};
 }
 
 Result<std::chrono::system_clock::time_point> convert_delivery_time(double unix_time) {
@@ -271,37 +213,11 @@ Result<std::chrono::system_clock::time_point> convert_delivery_time(double unix_
       std::chrono::ceil<milliseconds>(std::chrono::duration<double>(unix_time)));
 }
 
-Result<void> client::enqueue_with_token(const Transaction& transaction, std::string_view queue, std::string_view value,
-                                        const EnqueueOptions& options, std::uint64_t token) {
-  const milliseconds unix_time = std::chrono::ceil<milliseconds>(options.deliver_at.time_since_epoch());
-  const std::string time = encode_integer(std::max(unix_time, milliseconds(0)).count(), kTimeBytes);
-  const std::string body = encode_integer(0, kCountBytes).append(value);
-  if (!options.message_id) return transaction.append_row(make_schedule_prefix(queue) + time, 'v' + body);
-  const std::string token_bytes = encode_integer(token, kClaimToken.size());
-  RETURN_IF_ERROR(transaction.set(make_message_key(queue, *options.message_id), time + token_bytes + body));
-  return transaction.append_row(make_schedule_prefix(queue) + time,
-                                'i' + token_bytes + std::string(*options.message_id));
-}
-
-Result<void> Transaction::enqueue(std::string_view queue, std::string_view value, const EnqueueOptions& options) const {
-  if (queue.size() > kMaxQueueNameBytes) {
-    return std::unexpected(get_state().record_invalid_call(format_error(
-        ErrorCode::too_large, "the queue name has {} bytes; the limit is {}", queue.size(), kMaxQueueNameBytes)));
-  }
-  std::uint64_t token = 0;
-  if (options.message_id) CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&token), sizeof(token)) == 1);
-  return client::enqueue_with_token(*this, queue, value, options, token);
-}
-
-Result<void> Transaction::cancel_message(std::string_view queue, std::string_view message_id) const {
-  return clear(make_message_key(queue, message_id));
-}
-
 QueueConsumer::QueueConsumer(const Database& database, std::string_view queue, const ConsumeOptions& options)
     : state_(new State{database, std::string(queue), options}) {}
 
 QueueConsumer::QueueConsumer(const Session& session, std::string_view queue, const ConsumeOptions& options)
-    : state_(new State{session, std::string(queue), options}) {
+    : state_(new State{session, std::string(queue), options, session.has_cache_ranges()}) {
   session.wait_until_fenced({Timeout::max(), state_->stop_source.get_token()})
       .then([weak_state = std::weak_ptr(state_)](const Result<void>& result) {
         const std::shared_ptr<State> state = weak_state.lock();
@@ -312,67 +228,33 @@ QueueConsumer::QueueConsumer(const Session& session, std::string_view queue, con
 }
 
 Future<std::vector<std::string>> QueueConsumer::claim_messages() const {
-  const std::shared_ptr<State> state = state_;
-  const ConsumeOptions& options = state->options;
+  using Keys = std::vector<std::string>;
+  const ConsumeOptions& options = state_->options;
   if (options.max_attempts == 0 || options.concurrency == 0 || options.concurrency > kMaxConcurrency ||
       options.timeout <= Timeout::zero()) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "max_attempts {} and timeout must be positive, and concurrency {} must be 1 to {}",
-                         options.max_attempts, options.concurrency, kMaxConcurrency);
+    return client::make_failed_future<Keys>(format_error(
+        ErrorCode::invalid_argument, "max_attempts {} and timeout must be positive, and concurrency {} must be 1 to {}",
+        options.max_attempts, options.concurrency, kMaxConcurrency));
   }
-  std::uint32_t row_limit = options.concurrency;
-  const auto claim_rows = [&](Transaction& transaction) { return state->claim_rows(transaction, row_limit); };
-  while (!state->stop_source.stop_requested()) {
-    auto claims = co_await state->run_function(claim_rows);
-    if (claims && *claims && !(*claims)->empty()) co_return std::move(**claims);
-    row_limit = claims && *claims ? std::min(2 * row_limit, kMaxScanRowCount) : options.concurrency;
-    Result<void> result;
-    if (!claims) {
-      result = std::unexpected(std::move(claims.error()));
-    } else if (!*claims) {
-      result = co_await state->wait_for_due_row();
-    }
-    if (!result && result.error().code == ErrorCode::closed) break;
-    if (!result && !is_transient(result.error())) co_return std::unexpected(std::move(result.error()));
-  }
-  if (state->is_fenced)
-    co_return make_error(ErrorCode::session_fenced, "the session that consumes queue {} is fenced",
-                         quote_key(state->queue));
-  co_return {};
+  // On the loop, a close cannot come between the commit of the claims and their release.
+  return state_->core->start_operation<Keys>(
+      [state = state_](Promise<Keys> promise) {
+        State::claim_messages(state).then(
+            [promise = std::move(promise)](Result<Keys> keys) { promise.set_result(std::move(keys)); });
+      },
+      [](const Promise<Keys>& promise) { promise.set_result({}); });
 }
 
 Future<std::optional<QueueMessage>> QueueConsumer::take_message(const Transaction& transaction,
                                                                 std::string_view claim) const {
-  // The arguments and this handle may be destroyed at the first suspension.
-  const auto take_copies = [](std::shared_ptr<State> state, Transaction attempt,
-                              std::string key) -> Future<std::optional<QueueMessage>> {
-    Result<std::optional<StoredMessage>> message = co_await state->load_claim(attempt, key);
-    if (!message) co_return std::unexpected(std::move(message.error()));
-    if (*message) State::remove_message(attempt, key, **message);
-    co_return std::optional<QueueMessage>(std::move(*message));
-  };
-  return take_copies(state_, transaction, std::string(claim));
+  return state_->claims->take_message(transaction, transaction.get_state(), std::string(claim));
 }
 
 Future<void> QueueConsumer::release_claim(std::string_view claim) const {
-  const auto reschedule_message = [state = state_, key = std::string(claim)](Transaction& transaction) -> Future<void> {
-    Result<std::optional<StoredMessage>> message = co_await state->load_claim(transaction, key);
-    if (!message) co_return std::unexpected(std::move(message.error()));
-    if (!*message) co_return {};
-    const std::uint32_t count = (*message)->attempt_count;
-    const milliseconds delay = state->is_exhausted(count)
-                                   ? milliseconds(0)
-                                   : kFirstRetryDelay * (1 << std::min(count - 1, kMaxRetryDoublings));
-    state->move_message(transaction, key, **message, state->get_unix_time() + delay.count());
-    co_return {};
-  };
-  Result<void> result = co_await state_->run_function(reschedule_message);
-  // The claim then expires by itself.
-  if (!result && (is_transient(result.error()) || result.error().code == ErrorCode::closed)) co_return {};
-  co_return result;
+  return state_->claims->release_claim(std::string(claim));
 }
 
-void QueueConsumer::stop_claims() const { state_->stop_source.request_stop(); }
+void QueueConsumer::stop_claims() const { std::stop_source(state_->stop_source).request_stop(); }
 Timeout QueueConsumer::get_timeout() const { return state_->options.timeout; }
 
 void detail::log_handler_error(const Error& error) {

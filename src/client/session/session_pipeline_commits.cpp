@@ -115,6 +115,7 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   call->run.reservation_duration = Duration::zero();
   if (has_mutations) {
     call->run.plan_reservation(core_.get_loop());
+    attempt.write_commit_tokens(entry_->client_id, request.sequence());
     cache_.add_commit(request.sequence(), attempt.mutations_);
     if (!attempt.annotation_.empty()) request.set_annotation(attempt.annotation_);
     // A transaction from `begin` may send its commit again after the session has closed.

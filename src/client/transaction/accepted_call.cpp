@@ -28,9 +28,9 @@ void poll_calls(ClientCore& core, const CallTracker& tracker, Instant limit, Dur
 
 }  // namespace
 
-std::optional<CallTracker::Position> CallTracker::add_call(Instant deadline) {
+std::optional<CallTracker::Position> CallTracker::add_call(Instant deadline, bool is_cleanup) {
   const std::lock_guard lock(mutex_);
-  if (is_refusing_) return std::nullopt;
+  if (is_refusing_ && !is_cleanup) return std::nullopt;
   return deadlines_.insert(deadlines_.end(), deadline);
 }
 
@@ -59,25 +59,39 @@ void wait_for_calls(ClientCore& core, const CallTracker& tracker, Instant limit,
 }
 
 Result<void> AcceptedCall::accept_call(const std::shared_ptr<ClientCore>& core,
-                                       const std::shared_ptr<SessionState>& session, Instant deadline) {
+                                       const std::shared_ptr<SessionState>& session, Instant deadline,
+                                       bool is_cleanup) {
   core_ = core;
   session_ = session;
-  if (!core->is_lost_by_fork()) core_position_ = core->get_calls().add_call(deadline);
+  if (!core->is_lost_by_fork()) core_position_ = core->get_calls().add_call(deadline, is_cleanup);
   if (core_position_ && session) session_position_ = session->runs.add_call(deadline);
   if (core_position_ && (!session || session_position_)) return {};
-  finish_call({});
+  finish_call({}, ErrorCode::closed);
   if (core_position_) return make_error(ErrorCode::closed, "the session is closed");
   return std::unexpected(core->get_closed_error());
 }
 
-void AcceptedCall::finish_call(RunOutcome outcome) {
+void AcceptedCall::add_finish_callback(FinishCallback callback) {
+  std::unique_lock lock(callback_mutex_);
+  if (!has_outcome_) return finish_callbacks_.push_back(std::move(callback));
+  lock.unlock();
+  callback(outcome_.is_committed == true, error_code_);
+}
+
+void AcceptedCall::finish_call(RunOutcome outcome, std::optional<ErrorCode> error_code) {
   if (is_finishing_.exchange(true)) return;
   const std::shared_ptr<ClientCore> core = std::move(core_);
   const std::shared_ptr<SessionState> session = std::move(session_);
   // The call continues in the parent process, one of whose threads may have held a tracker's mutex.
   if (core_position_ && core->is_lost_by_fork()) return;
   outcome_ = std::move(outcome);
+  error_code_ = error_code;
+  std::unique_lock lock(callback_mutex_);
   has_outcome_ = true;
+  lock.unlock();
+  for (FinishCallback& callback : std::exchange(finish_callbacks_, {})) {
+    callback(outcome_.is_committed == true, error_code);
+  }
   if (session_position_) session->runs.remove_call(*session_position_);
   if (core_position_) core->get_calls().remove_call(*core_position_);
 }
@@ -85,7 +99,8 @@ void AcceptedCall::finish_call(RunOutcome outcome) {
 void AcceptedCall::fail_call(const Error& error) {
   const bool is_unknown = error.code == ErrorCode::unknown_outcome || error.code == ErrorCode::outcome_discarded ||
                           error.code == ErrorCode::sequence_reused;
-  finish_call(is_unknown ? RunOutcome{std::nullopt, CommitId{error.client_id, error.sequence}} : RunOutcome{});
+  finish_call(is_unknown ? RunOutcome{std::nullopt, CommitId{error.client_id, error.sequence}} : RunOutcome{},
+              error.code);
 }
 
 }  // namespace tillerkv::client

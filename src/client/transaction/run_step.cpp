@@ -16,14 +16,16 @@ Error make_timeout_error() {
 }  // namespace
 
 std::shared_ptr<TransactionState> RunStep::begin_run(std::shared_ptr<ClientCore> core,
-                                                     std::shared_ptr<SessionState> session, Timeout timeout) {
+                                                     std::shared_ptr<SessionState> session, Timeout timeout,
+                                                     bool is_cleanup) {
   RunProgress run{.deadline = core->compute_deadline(timeout), .start_time = core->compute_deadline({})};
   auto attempt = std::make_shared<TransactionState>(std::move(core), std::move(session),
                                                     BeginOptions{.allow_stale = true}, std::move(run));
   attempt->run_call_ = std::make_shared<RunCall>();
   RunCall& call = *attempt->run_call_;
   call.attempt = attempt;
-  if (Result<void> accepted = call.acceptance.accept_call(attempt->core_, attempt->session_, attempt->run_->deadline);
+  if (Result<void> accepted =
+          call.acceptance.accept_call(attempt->core_, attempt->session_, attempt->run_->deadline, is_cleanup);
       !accepted) {
     attempt->discard_error_ = std::make_unique<Error>(accepted.error());
     call.result = std::move(accepted);

@@ -13,8 +13,10 @@ class RunStep {
   using StepPromise = RunCall::StepPromise;
 
   // Callable from any thread. Returns the first attempt of a new run. `session` may be null.
+  // `is_cleanup`: see CallTracker::add_call.
   static std::shared_ptr<TransactionState> begin_run(std::shared_ptr<ClientCore> core,
-                                                     std::shared_ptr<SessionState> session, Timeout timeout);
+                                                     std::shared_ptr<SessionState> session, Timeout timeout,
+                                                     bool is_cleanup = false);
   // These implement the methods of Transaction. finish_attempt requires a sealed attempt.
   static void finish_attempt(std::shared_ptr<TransactionState> attempt, bool has_function_failed, StepPromise promise);
   static void wait_for_run_end(const TransactionState& attempt, Promise<void> promise);

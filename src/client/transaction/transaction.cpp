@@ -1,8 +1,6 @@
 // The public handles Reader, Snapshot and Transaction.
 #include "tillerkv/transaction.h"
 
-#include <bit>
-
 #include "client/session/session_pipeline.h"
 #include "client/transaction/run_step.h"
 #include "common/logging.h"
@@ -47,10 +45,6 @@ Result<std::optional<CommitId>> parse_caller_id(const CommitOptions& options) {
   if (options.client_id.empty() && !options.sequence) return std::nullopt;
   RETURN_IF_ERROR(client::validate_commit_id(options.client_id, options.sequence.value_or(0)));
   return CommitId{std::string(options.client_id), *options.sequence};
-}
-
-client::AcceptedCall& get_acceptance(const TransactionState& attempt) {
-  return attempt.get_call() ? attempt.get_call()->acceptance : attempt.get_run_call()->acceptance;
 }
 
 }  // namespace
@@ -188,16 +182,11 @@ Result<void> Transaction::set_annotation(std::string_view annotation) const {
 
 Result<void> Transaction::set_versionstamped_key(std::string_view key, std::uint32_t offset,
                                                  std::string_view value) const {
-  std::string key_with_offset(key);
-  key_with_offset.append(reinterpret_cast<const char*>(&offset), sizeof(offset));
-  return get_state().add_mutation({MutationType::set_versionstamped_key, key_with_offset, value});
+  return get_state().set_versionstamped_key(key, offset, value);
 }
 
 Result<void> Transaction::append_row(std::string_view prefix, std::string_view value) const {
-  const std::uint32_t index = std::byteswap(get_state().allocate_append_index());
-  std::string key(prefix);
-  key.append(sizeof(Version), '\0').append(reinterpret_cast<const char*>(&index), sizeof(index));
-  return set_versionstamped_key(key, prefix.size(), value);
+  return get_state().append_row(prefix, get_state().allocate_append_index(), value);
 }
 
 Result<void> Transaction::add_read_conflict_range(std::string_view begin, std::string_view end) const {
@@ -265,7 +254,7 @@ Future<void> Transaction::wait_for_run_end() const {
       },
       [attempt](const Promise<void>& promise) {
         attempt->get_core().complete_after_close(promise, [attempt] {
-          get_acceptance(*attempt).finish_call({});
+          attempt->get_acceptance().finish_call({});
           return attempt->get_call() ? client::SessionPipeline::get_result_after_close(*attempt->get_call())
                                      : client::RunStep::get_result_after_close(*attempt->get_run_call());
         });
@@ -293,7 +282,7 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
       },
       // The operation that is refused owns `state`, unless this runs in the caller.
       [&state](const client::RunStep::StepPromise& promise) {
-        get_acceptance(state).finish_call({});
+        state.get_acceptance().finish_call({});
         promise.set_result(std::unexpected(state.get_core().get_closed_error()));
       });
 }

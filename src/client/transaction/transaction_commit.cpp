@@ -1,4 +1,8 @@
 // The commit of a transaction: its identity, and what its result tells the caller.
+#include <xxhash.h>
+
+#include <cstring>
+
 #include "client/session/session_pipeline.h"
 #include "client/transaction/transaction_state.h"
 #include "common/keys.h"
@@ -157,6 +161,13 @@ Result<void> TransactionState::check_commit_preconditions() {
   return check_size(mutation_size_);
 }
 
+void TransactionState::write_commit_tokens(std::string_view client_id, std::uint64_t sequence) {
+  for (const CommitToken& token : commit_tokens_) {
+    const std::uint64_t value = XXH3_64bits_withSeed(client_id.data(), client_id.size(), sequence) + token.index;
+    std::memcpy(&mutations_.at(token.offset), &value, sizeof(value));
+  }
+}
+
 void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant deadline) {
   if (Result<void> checked = check_commit_preconditions(); !checked) {
     if (caller_id && is_refusal(checked.error().code)) {
@@ -200,6 +211,7 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   encode_call_timeout(request, deadline - now);
   if (run_) run_->encode_reservation(request, now);
   if (!annotation_.empty()) request.set_annotation(annotation_);
+  write_commit_tokens(id.client_id, id.sequence);
   // The response returns both lists.
   request.mutable_reads()->swap(read_ranges_.get_packed());
   request.mutable_mutations()->swap(mutations_);
@@ -310,6 +322,7 @@ void TransactionState::record_commit_result(const Result<Version>& result) {
   // A language with a garbage collector may keep the handle for a long time.
   if (!result || has_pending_reads()) return;
   std::string().swap(mutations_);
+  commit_tokens_ = {};
   std::ignore = std::exchange(read_ranges_, {});
   writes_.reset();
 }

@@ -1,6 +1,8 @@
 // The writes and reads of a transaction.
 #include "client/transaction/transaction_state.h"
 
+#include <bit>
+
 #include "client/session/session_pipeline.h"
 #include "client/transaction/run_step.h"
 #include "common/test_hooks.h"
@@ -32,6 +34,8 @@ std::shared_ptr<TransactionState> TransactionState::create_snapshot(std::shared_
   return snapshot;
 }
 
+AcceptedCall& TransactionState::get_acceptance() const { return call_ ? call_->acceptance : run_call_->acceptance; }
+
 Instant TransactionState::compute_deadline(std::optional<Timeout> timeout) const {
   return run_ ? run_->deadline : core_->compute_deadline(timeout.value_or(timeout_));
 }
@@ -61,7 +65,7 @@ Error TransactionState::record_invalid_call(Error error) {
   return error;
 }
 
-Result<void> TransactionState::add_mutation(const Mutation& mutation) {
+Result<void> TransactionState::add_mutation(const Mutation& mutation, std::optional<CommitToken> token) {
   auto lock = lock_for_call();
   RETURN_IF_ERROR(lock);
   TransactionSize size = mutation_size_;
@@ -74,8 +78,25 @@ Result<void> TransactionState::add_mutation(const Mutation& mutation) {
   }
   if (mutations_.empty()) mutations_.reserve(kInitialMutationBytes);
   append_mutation(mutations_, mutation);
+  // The operand ends the packed mutation.
+  if (token) commit_tokens_.push_back({mutations_.size() - mutation.operand.size() + token->offset, token->index});
   mutation_size_ = size;
   return {};
+}
+
+Result<void> TransactionState::set_versionstamped_key(std::string_view key, std::uint32_t offset,
+                                                      std::string_view value, std::optional<CommitToken> token) {
+  std::string key_with_offset(key);
+  key_with_offset.append(reinterpret_cast<const char*>(&offset), sizeof(offset));
+  return add_mutation({MutationType::set_versionstamped_key, key_with_offset, value}, token);
+}
+
+Result<void> TransactionState::append_row(std::string_view prefix, std::uint32_t index, std::string_view value,
+                                          std::optional<CommitToken> token) {
+  index = std::byteswap(index);
+  std::string key(prefix);
+  key.append(sizeof(Version), '\0').append(reinterpret_cast<const char*>(&index), sizeof(index));
+  return set_versionstamped_key(key, prefix.size(), value, token);
 }
 
 Result<void> TransactionState::add_atomic_mutation(MutationType type, std::string_view key, std::int64_t number) {

@@ -19,6 +19,13 @@ std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cau
 
 struct PipelineCall;
 
+// 8 bytes of a mutation's operand that the commit overwrites with a hash of its identity and `index`. They differ
+// between commits as random bytes would, but are the same in a repetition of the commit, also by another process.
+struct CommitToken {
+  std::size_t offset;
+  std::uint32_t index;
+};
+
 // A transaction or a snapshot: its writes, its reads and its commit.
 // Writes are appended on the caller's thread. Everything else runs on the loop.
 class TransactionState : public std::enable_shared_from_this<TransactionState> {
@@ -43,15 +50,23 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   // Callable from any thread.
 
   ClientCore& get_core() const { return *core_; }
+  const std::shared_ptr<ClientCore>& get_shared_core() const { return core_; }
   bool is_snapshot() const { return is_snapshot_; }
   bool is_run_attempt() const { return run_.has_value(); }
   // Null unless this is an attempt of `run` in a cached session.
   const std::shared_ptr<PipelineCall>& get_call() const { return call_; }
   // Null unless this is an attempt of any other `run`.
   const std::shared_ptr<RunCall>& get_run_call() const { return run_call_; }
+  // Requires is_run_attempt().
+  AcceptedCall& get_acceptance() const;
   SessionPipeline& get_pipeline() const { return *session_->entry->pipeline; }
   Instant compute_deadline(std::optional<Timeout> timeout = std::nullopt) const;
-  Result<void> add_mutation(const Mutation& mutation);
+  Result<void> add_mutation(const Mutation& mutation, std::optional<CommitToken> token = std::nullopt);
+  Result<void> set_versionstamped_key(std::string_view key, std::uint32_t offset, std::string_view value,
+                                      std::optional<CommitToken> token = std::nullopt);
+  // `index` is from allocate_append_index.
+  Result<void> append_row(std::string_view prefix, std::uint32_t index, std::string_view value,
+                          std::optional<CommitToken> token = std::nullopt);
   Result<void> add_atomic_mutation(MutationType type, std::string_view key, std::int64_t number);
   Result<void> set_annotation(std::string_view annotation);
   Result<void> add_conflict_range(std::string_view begin, std::string_view end);
@@ -151,6 +166,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   Result<void> check_size(const TransactionSize& mutation_size);
   // Passes the result of the commit in progress to `callback`, or its state at `deadline`.
   void join_commit(Instant deadline, CommitCallback callback);
+  void write_commit_tokens(std::string_view client_id, std::uint64_t sequence);
   void send_commit(std::optional<CommitId> caller_id, Instant deadline);
   void handle_commit_response(IdSource source, Response& response);
   // Sends VALIDATE, with the transaction's reads if `has_reads`, and passes the response to `callback`.
@@ -181,6 +197,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   mutable std::mutex mutex_;
   bool is_sealed_ = false;
   std::string mutations_;
+  std::vector<CommitToken> commit_tokens_;  // With offsets in `mutations_`.
   std::string annotation_;
   TransactionSize mutation_size_;
   std::unique_ptr<ReadRanges> conflict_ranges_;

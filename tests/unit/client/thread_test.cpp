@@ -139,6 +139,22 @@ TEST_F(ThreadTest, ExitFinishesAcceptedRunAndLogsItsUnseenFailure) {
   EXPECT_EXIT(exit_during_run(), testing::ExitedWithCode(0), "Future was discarded.*no sword");
 }
 
+// The exit handlers of a library that is first used after `connect` run before the client's own.
+TEST_F(ThreadTest, RunMayEnqueueMessageWithIdDuringExit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto enqueue_message = [&](Transaction& transaction) -> Future<void> {
+    std::ignore = co_await database->sleep_for(200ms);
+    std::ignore = transaction.enqueue("mail", "gift", {.message_id = "alice"});
+    co_return std::unexpected(Error{.message = "the function has ended"});
+  };
+  const auto exit_during_run = [&] {
+    std::ignore = database->begin().enqueue("mail", "gift", {.message_id = "alice"});
+    std::ignore = database->run(enqueue_message);
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  };
+  EXPECT_EXIT(exit_during_run(), testing::ExitedWithCode(0), "the function has ended");
+}
+
 TEST_F(ThreadTest, PendingFutureFailsInForkedChild) {
   // A sanitizer's allocator is usable in the child only if no other thread is running.
   database->close();

@@ -1,0 +1,116 @@
+"""The messages that a consumer claims together use up none of each other's attempts."""
+
+import asyncio
+import logging
+import subprocess
+import sys
+
+import pytest
+from local_cluster import wait_until
+
+import tillerkv
+import tillerkv.aio
+
+TIMEOUT = 60
+CRASHING_CONSUMER = """
+import asyncio, os, sys
+sys.path.insert(0, sys.argv[2])
+import tillerkv.aio
+
+async def handle_message(tx, message):
+    if message.value == b"poison":
+        os._exit(9)
+    await asyncio.sleep(0.01)
+    tx.append_row(b"log/", message.value)
+
+asyncio.run(tillerkv.aio.connect(sys.argv[1]).consume(b"mail", handle_message, 2, max_attempts=1, concurrency=8))
+"""
+
+
+def read_values(db, prefix):
+    return [value for _, value in db.snapshot().get_range(*tillerkv.get_prefix_range(prefix))]
+
+
+def log_message(tx, message):
+    tx.append_row(b"log/", message.value)
+
+
+def drain_queue(db, cluster, queue, handler, cache_ranges=None, **options):
+    async def consume_messages():
+        async with tillerkv.aio.connect(cluster.addresses) as database:
+            source = await database.open_session(b"consumer", cache_ranges=cache_ranges) if cache_ranges else database
+            consumer = asyncio.create_task(source.consume(queue, handler, **options))
+            while not consumer.done() and await (await database.snapshot()).get_range(queue + b"\0", queue + b"\1", 1):
+                await asyncio.sleep(0.01)
+        await consumer
+
+    asyncio.run(asyncio.wait_for(consume_messages(), TIMEOUT))
+
+
+def test_dead_letters_with_one_id_are_all_handled_in_one_batch(db, shared_cluster):
+    values = [b"sword", b"shield", b"helmet"]
+    for value in values:
+        db.run(lambda tx: tx.enqueue(b"mail", value, message_id=b"alice"))
+        drain_queue(db, shared_cluster, b"mail", lambda tx, message: 1 / 0, max_attempts=1)
+    drain_queue(db, shared_cluster, b"mail/dead", log_message, concurrency=8)
+    assert (sorted(read_values(db, b"log/")), read_values(db, b"mail")) == (sorted(values), [])
+
+
+def test_batch_of_messages_with_long_ids_fits_in_a_transaction(db, shared_cluster):
+    for first_index in range(0, 1100, 275):
+        message_ids = [b"%09000d" % index for index in range(first_index, first_index + 275)]
+        db.run(lambda tx: [tx.enqueue(b"mail", b"", message_id=message_id) for message_id in message_ids])
+    drain_queue(db, shared_cluster, b"mail", log_message, concurrency=1024)
+    assert len(read_values(db, b"log/")) == 1100
+
+
+def test_crash_makes_a_dead_letter_only_of_its_own_message(db, shared_cluster):
+    def keep_consumer_running():
+        if not consumers or consumers[-1].poll() is not None:
+            consumers.append(subprocess.Popen(command))
+        return not read_values(db, b"mail\0")
+
+    command = [sys.executable, "-c", CRASHING_CONSUMER, shared_cluster.addresses, tillerkv.__path__[0] + "/.."]
+    consumers, values = [], [b"0", b"1", b"2", b"3", b"poison"]
+    db.run(lambda tx: [tx.enqueue(b"mail", value, message_id=value if value < b"2" else None) for value in values])
+    try:
+        wait_until(keep_consumer_running, "an empty queue", TIMEOUT)
+    finally:
+        consumers[-1].kill()
+        consumers[-1].wait()
+    assert sorted(read_values(db, b"log/")) == values[:4]
+    drain_queue(db, shared_cluster, b"mail/dead", log_message)
+    assert sorted(read_values(db, b"log/")) == values
+
+
+def test_wait_for_other_handlers_of_a_cached_session_uses_no_attempt(db, shared_cluster, caplog):
+    async def block_batch(tx, message):
+        if message.value == b"slow":
+            await asyncio.Event().wait()
+        log_message(tx, message)
+
+    caplog.set_level(logging.CRITICAL)
+    db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"slow", b"1", b"2")])
+    drain_queue(db, shared_cluster, b"mail", block_batch, [(b"a", b"z")], timeout=2, max_attempts=1, concurrency=8)
+    assert (sorted(read_values(db, b"log/")), len(read_values(db, b"mail/dead"))) == ([b"1", b"2"], 1)
+
+
+@pytest.mark.parametrize("concurrency", [1, 8])
+def test_cancelled_consumer_returns_its_messages_unused(db, shared_cluster, concurrency):
+    async def cancel_consumer():
+        async def wait_forever(tx, message):
+            has_started.set()
+            await asyncio.Event().wait()
+
+        has_started = asyncio.Event()
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            consumer = asyncio.create_task(database.consume(b"mail", wait_forever, 1e6, concurrency=concurrency))
+            await has_started.wait()
+            consumer.cancel()
+            await asyncio.wait([consumer])
+
+    values = [b"1", b"2", b"3"]
+    db.run(lambda tx: [tx.enqueue(b"mail", value) for value in values])
+    asyncio.run(cancel_consumer())
+    drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
+    assert read_values(db, b"log/") == values

@@ -1,0 +1,43 @@
+// The errors that a consumer outlasts.
+#include "tests/unit/client/client_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+class QueueErrorTest : public ClientFixture, public testing::WithParamInterface<ErrorCode> {
+ protected:
+  void add_message() {
+    using namespace std::string_literals;
+    first.rows["mail\0queue/t"s + std::string(20, '\0')] = "v\0\0\0\0gift"s;
+  }
+
+  QueueConsumer consumer{database, "mail", {}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Codes, QueueErrorTest,
+                         testing::Values(ErrorCode::out_of_space, ErrorCode::range_reserved, ErrorCode::no_leader));
+
+TEST_P(QueueErrorTest, ClaimIsRepeatedUntilErrorEnds) {
+  add_message();
+  first.add_error(GetParam(), /*was_forwarded=*/false, /*count=*/1000);
+  Future<std::vector<std::string>> claims = consumer.claim_messages();
+  scheduler.run_for(70s);
+  ASSERT_FALSE(claims.await_ready());
+  first.script.clear();
+  EXPECT_THAT(wait_for(std::move(claims)).value(), testing::SizeIs(1));
+}
+
+TEST_F(QueueErrorTest, FailedFirstReadOfWatchIsRepeated) {
+  Future<std::vector<std::string>> claims = consumer.claim_messages();
+  // The reads of the claim and of the first row.
+  ASSERT_TRUE(scheduler.run_until([&] { return first.reads.size() == 2; }, 1s));
+  first.read_error = ErrorCode::unavailable;
+  scheduler.run_for(70s);
+  ASSERT_FALSE(claims.await_ready());
+  first.read_error.reset();
+  add_message();
+  EXPECT_THAT(wait_for(std::move(claims)).value(), testing::SizeIs(1));
+}
+
+}  // namespace
+}  // namespace tillerkv
