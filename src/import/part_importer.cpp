@@ -3,6 +3,7 @@
 #include "common/bytes.h"
 #include "common/test_hooks.h"
 #include "import/publisher.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -23,16 +24,23 @@ proto::ImportJob describe_job(const ImportPlan& plan) {
   return job;
 }
 
-// Returns a range with short bounds that contains the plan's keys.
+// Returns a range with short bounds that contains the plan's keys, apart from those just below a long plan.range.end.
+// It affects only the placement.
 KeyRange compute_span(const ImportPlan& plan) {
   if (plan.sampled_bytes == 0) return {plan.range.begin, plan.range.begin};
   const std::size_t max_bytes = plan.range.begin.size() + kMaxSpanSuffixBytes;
   const std::string end = plan.last_key.size() < max_bytes ? get_successor_key(plan.last_key)
                                                            : get_prefix_range(plan.last_key.substr(0, max_bytes)).end;
-  return {plan.first_key.substr(0, max_bytes), std::min(end, plan.range.end)};
+  return {plan.first_key.substr(0, max_bytes), std::min(end, plan.range.end).substr(0, max_bytes)};
 }
 
-std::string pack_sample(const std::vector<std::string>& keys) {
+// A sample key can be a shard's bound, which is up to one byte longer than a key.
+std::string pack_sample(const std::vector<std::string>& sample_keys, const KeyRange& span) {
+  std::vector<std::string_view> keys;
+  for (const std::string_view sample_key : sample_keys) {
+    const std::string_view key = sample_key.substr(0, kMaxKeyBytes);
+    if (span.begin <= key && key < span.end) keys.push_back(key);
+  }
   for (std::size_t stride = 1;; stride *= 2) {
     std::string packed;
     for (std::size_t index = stride / 2; index < keys.size(); index += stride) append_string(packed, keys[index]);
@@ -157,7 +165,7 @@ Future<void> PartImporter::register_part() {
   request.mutable_part()->set_begin(span.begin);
   request.mutable_part()->set_end(span.end);
   // Moving a populated range would copy the rows that are about to be replaced.
-  if (is_empty) request.set_sample_keys(pack_sample(plan_.sample_keys));
+  if (is_empty) request.set_sample_keys(pack_sample(plan_.sample_keys, span));
   request.set_sampled_bytes(plan_.sampled_bytes);
   const Result<void> result = co_await client_.send_step(Request::BEGIN_PART, std::move(request));
   if (!result && result.error().code == ErrorCode::too_large) std::ignore = co_await send_abort(result.error().message);
