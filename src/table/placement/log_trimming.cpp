@@ -9,6 +9,18 @@ namespace tillerkv {
 namespace {
 
 constexpr int kMinFlushedCopies = 2;
+// Above the free space at which a table server refuses commits.
+constexpr std::uint64_t kMinFreeBytesForRefillLog = std::uint64_t{1} << 30;
+
+// A refill replays the commits since a backup of any age.
+bool is_log_kept_for_refill(const ClusterView& view) {
+  const auto lacks_space = [&](const std::string& name) {
+    const proto::ShardStatus* status = view.get_server(name).status.get();
+    return status && status->free_disk_bytes() != 0 && status->free_disk_bytes() < kMinFreeBytesForRefillLog;
+  };
+  return std::ranges::any_of(view.topology->shards(), &proto::Shard::is_lost) &&
+         std::ranges::none_of(view.topology->log_members(), lacks_space);
+}
 
 std::uint64_t compute_safe_index(const ClusterView& view, int shard_index, bool counts_outgoing = true) {
   const proto::Shard& shard = view.topology->shards(shard_index);
@@ -23,9 +35,7 @@ std::uint64_t compute_safe_index(const ClusterView& view, int shard_index, bool 
   return flushed_indexes[std::min(kMinFlushedCopies, shard.replicas_size()) - 1];
 }
 
-}  // namespace
-
-std::uint64_t plan_trim_index(const ClusterView& view, std::uint64_t retention_index) {
+std::uint64_t compute_trim_index(const ClusterView& view, std::uint64_t retention_index) {
   std::uint64_t safe_index = std::numeric_limits<std::uint64_t>::max();
   std::uint64_t lowest_flushed_index = safe_index;
   for (int index = 0; index < view.topology->shards_size(); ++index) {
@@ -40,6 +50,12 @@ std::uint64_t plan_trim_index(const ClusterView& view, std::uint64_t retention_i
   const std::uint64_t trim_index = std::min(safe_index, std::max(lowest_flushed_index, retention_index));
   if (trim_index > lowest_flushed_index) count_probe("trim_past_lagging_server");
   return trim_index;
+}
+
+}  // namespace
+
+std::uint64_t plan_trim_index(const ClusterView& view, std::uint64_t retention_index) {
+  return is_log_kept_for_refill(view) ? 0 : compute_trim_index(view, retention_index);
 }
 
 std::uint64_t plan_full_log_trim_index(const ClusterView& view) {
@@ -60,7 +76,7 @@ std::uint64_t plan_full_log_trim_index(const ClusterView& view) {
       }
     }
   }
-  return plan_trim_index(view, retention_index);
+  return compute_trim_index(view, retention_index);
 }
 
 }  // namespace tillerkv

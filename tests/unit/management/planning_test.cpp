@@ -73,6 +73,17 @@ TEST(LogTrimmingTest, IgnoresReportsForAnotherTopology) {
   EXPECT_EQ(plan_trim_index(view, 500), 0);
 }
 
+TEST(LogTrimmingTest, KeepsLogForLostShardWhileLogMembersHaveSpace) {
+  ModelCluster cluster(3);
+  proto::Shard& shard = *cluster.topology.add_shards();
+  shard.set_begin(ModelCluster::format_key(1));
+  shard.set_is_lost(true);
+  EXPECT_EQ(plan_trim_index(cluster.create_view(), 500), 0);
+  EXPECT_EQ(plan_full_log_trim_index(cluster.create_view()), 100);
+  cluster.servers["t1"].free_disk_bytes = 500 * kMebibyte;
+  EXPECT_EQ(plan_trim_index(cluster.create_view(), 500), 100);
+}
+
 TEST(LogTrimmingTest, TrimsWithSingleReplica) { EXPECT_EQ(plan_trim_index(ModelCluster(1).create_view(), 0), 100); }
 
 TEST(ShardBoundariesTest, SplitsOnlyAtSizeLimitWithThreeServers) {
