@@ -120,9 +120,8 @@ Future<Snapshot> Database::snapshot(SnapshotOptions options) const {
   if (needs_leader) {
     message = make_leader_request(proto::CommitRequest::VALIDATE);
   } else {
-    // A read of the empty key chooses the version, or shows that the given one is readable.
+    // A read without keys, which any shard serves, chooses the version, or shows that the given one is readable.
     message.mutable_read_request()->set_version(options.version.value_or(0));
-    append_string(*message.mutable_read_request()->mutable_keys(), {});
   }
   const std::shared_ptr<ClientCore>& core = owner_->get_core();
   return send_request<Snapshot>(
