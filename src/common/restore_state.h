@@ -19,7 +19,7 @@ struct RestoreState {
   std::uint64_t backup_id = 0;  // 0: no restore has begun.
   Version backup_version = 0;
   bool is_complete = false;
-  Version first_version = 0;                 // Once complete: the versions below it hold only a part of the backup.
+  Version first_version = 0;                 // Once complete: earlier versions are partial, or were a standby's.
   std::uint64_t session_sequence_floor = 0;  // Once complete: new sessions start above this sequence.
   std::uint64_t skipped_count = 0;     // Versions and owner lease IDs continue this far above those in the backup.
   std::uint64_t generation_floor = 0;  // Once complete: new sessions get a generation above this.

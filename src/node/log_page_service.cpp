@@ -46,7 +46,8 @@ void LogPageService::start_requests() {
 
 Result<void> LogPageService::check_delivery(const Channel& channel, Version after_version) const {
   const RestoreState restore = store_.get_administration().get_restore_state();
-  if (restore.is_in_progress()) return std::unexpected(restore.make_refusal());
+  // The log of a standby cluster merges the commits that it replays.
+  if (restore.refuses_commits()) return std::unexpected(restore.make_refusal());
   if (after_version < restore.first_version) {
     return make_error(ErrorCode::transaction_too_old, "after_version={} is below {}, at which the restore ended",
                       after_version, restore.first_version);

@@ -32,6 +32,11 @@ bool is_plain_validation(const RequestView& request) {
   return request.kind == Request::VALIDATE && request.generation == 0;
 }
 
+// A promotion must follow every replayed commit in the log, so it needs an empty batch, as a publication does.
+bool precedes_batch(const proto::AdminRequest& request) {
+  return is_membership_request(request) || request.restore().step() == proto::AdminRequest::Restore::PROMOTE;
+}
+
 }  // namespace
 
 CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows, Administration& administration,
@@ -79,6 +84,8 @@ void CommitPipeline::advance_contact_clock(const ContactClock::Step& step) {
 }
 
 void CommitPipeline::end_expired_leases() {
+  // The import that replaces those rows would undo the end.
+  if (resolver_.find_blocked_system_rows()) return;
   while (resolver_.get_batch_bytes() < options_.max_batch_bytes) {
     const std::optional<std::uint64_t> lease_id = lease_expiry_.take_expired_lease();
     if (!lease_id) return;
@@ -100,7 +107,7 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   ++request_count_;
   const bool is_validation = is_plain_validation(pending.request);
   if (is_validation && !read_checks_.should_hold_request(pending)) return validate_reads(pending);
-  if (pending.request.admin != nullptr && is_membership_request(*pending.request.admin) &&
+  if (pending.request.admin != nullptr && precedes_batch(*pending.request.admin) &&
       membership_requests_.size() < kMaxMembershipRequestCount) {
     membership_requests_.push_back(std::move(pending));
     return schedule_batch();
@@ -293,8 +300,10 @@ bool CommitPipeline::try_hold_request(PendingRequest& pending) {
 }
 
 void CommitPipeline::execute_admin(const RequestView& request, proto::CommitReply& reply) {
-  // A publication needs an empty batch, which only membership_requests_ find.
-  if (request.admin->has_import_step()) {
+  // A publication or a promotion needs an empty batch, which only membership_requests_ find.
+  const bool is_late_promotion =
+      request.admin->has_restore() && precedes_batch(*request.admin) && resolver_.get_batch_bytes() > 0;
+  if (request.admin->has_import_step() || is_late_promotion) {
     return encode_error(
         format_error(ErrorCode::overloaded, "the leader holds {} administrative requests", kMaxMembershipRequestCount),
         *reply.mutable_error());

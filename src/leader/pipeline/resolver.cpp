@@ -227,7 +227,7 @@ void Resolver::delete_client(const RequestView& request, ClientRecord& record) {
 std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request, LoadedOutcomes* loaded,
                                                               proto::CommitReply& reply) {
   // This is a refusal and no rejection, because an earlier copy of the request may have committed.
-  if (const auto* blocked = blocked_ranges_ ? blocked_ranges_->find_overlap(kSystemKeyBegin, kKeySpaceEnd) : nullptr) {
+  if (const auto* blocked = find_blocked_system_rows()) {
     set_error(reply, ErrorCode::unavailable, "commits need the stored outcomes and sessions, and {}",
               blocked->rejection.message);
     return std::nullopt;

@@ -101,6 +101,10 @@ class Resolver {
   bool has_replaced_system_rows() const { return has_replaced_system_rows_; }
   // Commits that write to `ranges` are rejected from now on. If those include system rows, every request is refused.
   void set_blocked_ranges(BlockedRangesPtr ranges) { blocked_ranges_ = std::move(ranges); }
+  // Returns the lost or reserved range that holds system rows, if there is one. Nothing may write those rows then.
+  const BlockedRanges::Entry* find_blocked_system_rows() const {
+    return blocked_ranges_ ? blocked_ranges_->find_overlap(kSystemKeyBegin, kKeySpaceEnd) : nullptr;
+  }
   void set_session_floors(const RestoreState& state) {
     session_sequence_floor_ = state.session_sequence_floor;
     generation_floor_ = state.generation_floor;
@@ -116,6 +120,7 @@ class Resolver {
   // Returns the open batch, which always has a new version, and opens the next.
   Batch seal_batch(std::uint64_t history_time_ms);
   void set_committed_version(Version version);
+  Version get_sealed_version() const { return sealed_version_; }
   // Includes the adopted records.
   Version get_committed_version() const { return committed_version_; }
 

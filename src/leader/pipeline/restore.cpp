@@ -20,6 +20,8 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
     RestoreState next = state;
     next.is_complete = true;
     next.is_standby = is_standby;
+    // A replayed commit merges many of the archive's, so no feed may yield it.
+    if (state.is_standby) next.first_version = resolver.get_sealed_version();
     next.session_sequence_floor = restore.session_sequence_floor();
     // Versions have skipped ahead, and a cluster's generations exceed its version by far less than that distance.
     next.generation_floor = resolver.get_committed_version();
@@ -40,13 +42,16 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
                       "{:016x} at version {}",
                       state.backup_id, state.backup_version, restore.backup_id(), restore.backup_version());
   }
-  if (is_same_backup) {
+  // Release 0.2.0 began its restores without a skipped_count.
+  const bool lacks_skipped_count = state.skipped_count == 0 && restore.skipped_count() != 0;
+  if (is_same_backup && !lacks_skipped_count) {
     // A leader may have failed between the record of the state and the batch that moves the version.
     resolver.advance_version(state.backup_version + state.skipped_count);
     return restore.step() == Restore::FINISH ? complete_restore(restore.is_standby()) : Result<void>();
   }
   if (restore.step() != Restore::BEGIN) return make_error(ErrorCode::invalid_argument, "no restore has begun");
-  if (restore.empty_version() == 0 || resolver.has_writes_after(restore.empty_version()) || is_loading_clients) {
+  if (!is_same_backup &&
+      (restore.empty_version() == 0 || resolver.has_writes_after(restore.empty_version()) || is_loading_clients)) {
     return make_error(ErrorCode::conflict, "the cluster has been used after version {}", restore.empty_version());
   }
   RETURN_IF_ERROR(append_state({.backup_id = restore.backup_id(),

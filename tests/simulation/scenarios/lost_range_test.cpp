@@ -79,8 +79,11 @@ class LostRangeTest : public Scenario {
 
   // Replaces the first lost range by one row, through `node`.
   void refill_lost_range(const Machine& node, const std::string& key) {
-    const ImportPlan plan{
-        .job_name = "refill", .range = list_lost_ranges(get_topology()).front(), .replaces_rows = true};
+    import_row(node, {.job_name = "refill", .range = list_lost_ranges(get_topology()).front(), .replaces_rows = true},
+               key);
+  }
+
+  void import_row(const Machine& node, const ImportPlan& plan, const std::string& key) {
     PartImporter importer(connect_client(node, /*has_one_address=*/true), plan, 20s);
     std::string rows;
     append_row(rows, key, "restored");
@@ -188,7 +191,7 @@ TEST_F(LostRangeTest, ExpectedFailureSnapshotFromBeforeRefillReportsLostRange) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result_name(value), "range_lost"), "timeout");
 }
 
-TEST_F(LostRangeTest, ErasedServersRetireAndRestOfClusterDrainsAndTrims) {
+TEST_F(LostRangeTest, ErasedServersRetireAndRestOfClusterDrainsAndTrimsAfterRefill) {
   kill_replicas(format_key(0));
   for (Machine* table : replicas_) {
     get_cluster().replace_disk(*table, {});
@@ -201,8 +204,56 @@ TEST_F(LostRangeTest, ErasedServersRetireAndRestOfClusterDrainsAndTrims) {
   drain_table(*get_cluster().find_machine(get_topology().servers(0).name()), /*is_forced=*/false);
   wait_until([&] { return get_topology().retired_names_size() == 4; }, 30s);
   const Machine& member = *get_cluster().find_machine(get_topology().log_members(0));
-  wait_until([&] { return get_monitor().get_log_status(member).base_index() > commit_index; });
   expect_other_rows();
+  run_for(10s);
+  EXPECT_LE(get_monitor().get_log_status(member).base_index(), commit_index);
+  while (!list_lost_ranges(get_topology()).empty()) {
+    refill_lost_range(get_leader(), list_lost_ranges(get_topology()).front().begin);
+    run_for(200ms);
+  }
+  wait_until([&] { return get_monitor().get_log_status(member).base_index() > commit_index; });
+}
+
+TEST_F(LostRangeTest, StaleAndVersionedSnapshotsReadOtherKeysWhileFirstShardIsLost) {
+  kill_replicas("");
+  declare_replicas_lost();
+  const std::string key = list_lost_ranges(get_topology()).front().end;
+  const Version version = require_value(wait_for(set_value(*database_, key, "later")));
+  for (const SnapshotOptions& options : {SnapshotOptions{.allow_stale = true}, SnapshotOptions{.version = version}}) {
+    const Snapshot snapshot = require_value(wait_for(database_->snapshot(options)));
+    EXPECT_EQ(require_value(wait_for(snapshot.get(key))), "later");
+    EXPECT_EQ(get_result_name(wait_for(snapshot.get(""))), "range_lost");
+  }
+}
+
+TEST_F(LostRangeTest, ImportAcceptsEveryShardBoundAsBoundAndSampleKey) {
+  const std::string longest_bound = get_successor_key(std::string(kMaxKeyBytes, 'b'));
+  for (const KeyRange& range : {KeyRange{"a", longest_bound}, KeyRange{longest_bound, "c"}, KeyRange{"a", "c"}}) {
+    ImportPlan plan{.job_name = "refill",
+                    .range = range,
+                    .replaces_rows = true,
+                    .first_key = range.begin,
+                    .last_key = range.end,
+                    .sample_keys = {range.begin},
+                    .sampled_bytes = 100'000};
+    if (longest_bound < range.end) plan.sample_keys.push_back(longest_bound);
+    const std::string key = range.end == "c" ? "bz" : "a";
+    import_row(get_leader(), plan, key);
+    EXPECT_EQ(get_value(*database_, key), "restored");
+    const Transaction transaction = database_->begin(2s);
+    require_value(transaction.clear(key));
+    require_value(wait_for(transaction.commit()));
+  }
+}
+
+TEST_F(LostRangeTest, LeaseDoesNotEndWhileSystemRowsAreLost) {
+  const OwnerLease lease = require_value(wait_for(database_->open_lease("engine", {.ttl = 4s})));
+  kill_replicas(kSystemRowPrefix);
+  declare_replicas_lost();
+  intercept_frames(FrameAction::drop,
+                   [](const SimulatedFrame& frame) { return frame.get_type() == proto::Message::kCommitRequest; });
+  run_for(20s);
+  EXPECT_EQ(probe_counts["owner_lease_expired"], 0);
 }
 
 TEST_F(LostRangeTest, LostSystemRowsStopCommitsWithoutRejectingEarlierOne) {

@@ -96,6 +96,21 @@ TEST_F(RestoreTest, DelayedCopiesChangeNothingAfterFinish) {
   EXPECT_TRUE(state.is_complete);
 }
 
+TEST_F(RestoreTest, ResumedRestoreOfEarlierReleaseGetsOneSkippedCount) {
+  state = {.backup_id = 7, .backup_version = kBackupVersion};
+  leader.publish_range("job", get_prefix_range("key"));
+  commit_batch();
+  for (const std::uint64_t skipped_count : {kMinSkippedCount, kMaxSkippedCount}) {
+    proto::CommitRequest request = make_step(Restore::BEGIN);
+    request.mutable_admin()->mutable_restore()->set_skipped_count(skipped_count);
+    ASSERT_EQ(execute_step(request), "success");
+    EXPECT_EQ(state.skipped_count, kMinSkippedCount);
+    EXPECT_GT(commit_batch(), kBackupVersion + kMinSkippedCount);
+  }
+  ASSERT_EQ(execute_step(make_step(Restore::FINISH)), "success");
+  EXPECT_GT(state.generation_floor, kBackupVersion + kMinSkippedCount);
+}
+
 TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
   leader.publish_range("job", get_prefix_range("key"));
   const Version write_version = commit_batch();
