@@ -114,6 +114,10 @@ class Reader final : public ArchiveReader {
         partitions.push_back({.range = slice_range, .is_lost = file->is_lost()});
       }
       partitions.back().range.end = slice_range.end;
+      if (file->is_lost()) {
+        partitions.back().lost_version =
+            std::max({partitions.back().lost_version, file->version(), file->min_version()});
+      }
       partitions.back().row_count += file->row_count() / slice_counts[file];
       partitions.back().byte_count += file->payload_bytes() / slice_counts[file];
     }
@@ -136,7 +140,13 @@ class Reader final : public ArchiveReader {
       Result<std::vector<FileSlice>> slices = select_slices(remaining, version);
       RETURN_IF_ERROR(slices);
       Version oldest_version = version;
-      for (const FileSlice& slice : *slices) oldest_version = std::min(oldest_version, slice.file->version());
+      for (const FileSlice& slice : *slices) {
+        if (slice.file->is_lost()) {
+          return make_error(ErrorCode::range_lost, "version {} of {} lacks the rows in the lost range {}", version,
+                            target_.get_location(), quote_range(slice.range));
+        }
+        oldest_version = std::min(oldest_version, slice.file->version());
+      }
       const std::vector<BackupFilePtr> log_files = manifest_.list_log_files({oldest_version, version});
       lock.unlock();
       return replay_log(target_, *slices, log_files, version, check_row);
@@ -145,11 +155,16 @@ class Reader final : public ArchiveReader {
   }
 
   Result<void> read_commits(const KeyRange& range, Version after_version, Version until_version,
-                            OutsideMutations outside, const CommitVisitor& visit_commit) const override {
+                            OutsideMutations outside, const CommitVisitor& visit_commit,
+                            const CommitVisitor& visit_import) const override {
     bool has_visitor_failed = false;
-    const CommitVisitor advance_cursor = [&](const ArchivedCommit& commit) {
+    const CommitVisitor advance_cursor = [&](const ArchivedCommit& commit) -> Result<void> {
+      if (commit.is_import && !visit_import) {
+        return make_error(ErrorCode::invalid_argument, "version {} is an import, whose rows are not in the log",
+                          commit.version);
+      }
       after_version = commit.version;
-      Result<void> result = visit_commit(commit);
+      Result<void> result = commit.is_import ? visit_import(commit) : visit_commit(commit);
       has_visitor_failed = !result;
       return result;
     };

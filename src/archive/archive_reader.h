@@ -46,7 +46,8 @@ struct ArchivePartition {
   KeyRange range;
   std::uint64_t row_count = 0;
   std::uint64_t byte_count = 0;  // Of packed rows.
-  bool is_lost = false;          // The cluster had lost the range, so it has no rows.
+  bool is_lost = false;          // The cluster had lost the range, so read_rows fails for it.
+  Version lost_version = 0;      // If is_lost: every version from this one on lacks some of the range.
 };
 
 // The views are valid during the visit. Mutations are packed (visit_mutations), in order of application.
@@ -99,12 +100,15 @@ class ArchiveReader {
   // any time, so a restore can be resumed or divided.
   virtual Result<std::vector<ArchivePartition>> list_partitions(const KeyRange& range, Version version) const = 0;
   // Visits the rows of `range` at any restorable `version` in key order. It checks every block that it reads, and holds
-  // a few blocks of each file. System rows match the user rows only at the end of a batch.
+  // a few blocks of each file. System rows match the user rows only at the end of a batch. Fails with range_lost if
+  // `range` overlaps a lost partition.
   virtual Result<void> read_rows(const KeyRange& range, Version version, const RowVisitor& visit_row) const = 0;
   // Visits the commits in (after_version, until_version] that wrote in `range`, in version order. The versions must be
   // inside one LogInterval. It holds the selected mutations of one log file, at most about 256 MiB.
+  // An import is no deletion, so it goes to `visit_import`. Without that visitor, it fails the call.
   virtual Result<void> read_commits(const KeyRange& range, Version after_version, Version until_version,
-                                    OutsideMutations outside, const CommitVisitor& visit_commit) const = 0;
+                                    OutsideMutations outside, const CommitVisitor& visit_commit,
+                                    const CommitVisitor& visit_import = {}) const = 0;
 
   // Checks every byte of every file, for all versions.
   virtual Result<void> verify_files(int thread_count) const = 0;

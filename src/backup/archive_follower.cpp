@@ -20,9 +20,10 @@ constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kReportInterval = 10s;
 
+// `corruption` is not among these: a file is also missing while its share is unmounted.
 bool is_permanent(ErrorCode code) {
-  return client::is_request_error(code) || code == ErrorCode::corruption || code == ErrorCode::protocol_error ||
-         code == ErrorCode::wrong_cluster || code == ErrorCode::closed;
+  return client::is_request_error(code) || code == ErrorCode::protocol_error || code == ErrorCode::wrong_cluster ||
+         code == ErrorCode::closed;
 }
 
 proto::CursorCondition create_condition(const StandbyPosition& position) {
@@ -42,6 +43,7 @@ class Follower {
         archive_(archive),
         options_(options),
         skipped_count_(position.state.skipped_count),
+        known_version_(position.read_version),
         cursor_(position.cursor),
         condition_(create_condition(position)),
         sessions_(position.cursor.max_session_end()) {}
@@ -51,7 +53,8 @@ class Follower {
     while (true) {
       const Result<ArchiveSummary> summary = archive_.refresh_summary();
       RETURN_IF_ERROR(summary);
-      has_new_summary_ = true;
+      cursor_.set_report_version(known_version_);
+      cursor_.set_archived_version(std::max(cursor_.archived_version(), summary->log_intervals.back().last_version));
       const std::vector<RestorableInterval>& intervals = summary->intervals;
       const auto interval =
           std::ranges::upper_bound(intervals, cursor_.version(), {}, &RestorableInterval::max_version);
@@ -59,18 +62,14 @@ class Follower {
         RETURN_IF_ERROR(wait_for_commits(*summary));
         continue;
       }
-      const bool was_current = cursor_.archived_version() <= cursor_.version();
-      cursor_.set_archived_version(intervals.back().max_version);
-      // From here on a promotion waits, however long the archive's files take to arrive.
-      if (was_current) RETURN_IF_ERROR(send_mutations(kMaxPendingRequestCount));
       if (!can_replay(*summary, *interval)) return reload_all_rows(intervals.back());
-      const Result<void> result =
-          archive_.read_commits(get_whole_key_space(), cursor_.version(), interval->max_version, OutsideMutations::none,
-                                std::bind_front(&Follower::add_commit, this));
+      const Result<void> result = archive_.read_commits(
+          get_whole_key_space(), cursor_.version(), interval->max_version, OutsideMutations::none,
+          std::bind_front(&Follower::add_commit, this), std::bind_front(&Follower::stop_at_import, this));
       if (imported_range_) {
         const Version version = cursor_.version() + 1;
-        return list_intact_partitions(*imported_range_, version) ? import_range(*imported_range_, version)
-                                                                 : reload_all_rows(intervals.back());
+        return list_intact_partitions(archive_, *imported_range_, version) ? import_range(*imported_range_, version)
+                                                                           : reload_all_rows(intervals.back());
       }
       RETURN_IF_ERROR(result);
       cursor_.set_version(interval->max_version);
@@ -97,16 +96,17 @@ class Follower {
     return send_mutations(0);
   }
 
-  // Stops the read at an import, with the cursor directly before it.
+  // Stops the read, with the cursor directly before the import.
+  Result<void> stop_at_import(const ArchivedCommit& commit) {
+    visit_mutations(commit.mutations, [this](const Mutation& mutation) {
+      if (!imported_range_) imported_range_ = {.begin = std::string(mutation.key)};
+      imported_range_->end = mutation.operand;
+    });
+    cursor_.set_version(commit.version - 1);
+    return make_error(ErrorCode::cancelled, "version {} is an import", commit.version);
+  }
+
   Result<void> add_commit(const ArchivedCommit& commit) {
-    if (commit.is_import) {
-      visit_mutations(commit.mutations, [this](const Mutation& mutation) {
-        if (!imported_range_) imported_range_ = {.begin = std::string(mutation.key)};
-        imported_range_->end = mutation.operand;
-      });
-      cursor_.set_version(commit.version - 1);
-      return make_error(ErrorCode::cancelled, "version {} is an import", commit.version);
-    }
     visit_mutations(commit.mutations, [this](const Mutation& mutation) {
       if (mutation.type == MutationType::set) sessions_.add_row(mutation.key, mutation.operand);
       append_converted_mutation(mutations_, mutation, skipped_count_);
@@ -121,7 +121,6 @@ class Follower {
     proto::CommitRequest request = create_restore_request(proto::AdminRequest::Restore::REPLAY);
     request.set_mutations(mutations_);
     mutations_.clear();
-    if (std::exchange(has_new_summary_, false)) cursor_.set_report_number(cursor_.report_number() + 1);
     cursor_.set_max_session_end(sessions_.get_max_session_end());
     *request.mutable_admin()->mutable_restore()->mutable_cursor() = cursor_;
     *request.mutable_admin()->mutable_cursor_condition() =
@@ -139,7 +138,9 @@ class Follower {
   Result<void> wait_for_replies(std::size_t max_pending_count) {
     for (; !replies_.empty() && (replies_.size() > max_pending_count || replies_.front().await_ready());
          replies_.pop_front()) {
-      RETURN_IF_ERROR(replies_.front().wait());
+      const Result<proto::CommitReply> reply = replies_.front().wait();
+      RETURN_IF_ERROR(reply);
+      known_version_ = std::max(known_version_, reply->known_point().version());
     }
     return {};
   }
@@ -156,22 +157,12 @@ class Follower {
     return import_range(get_whole_key_space(), is_resumed ? begun_version : interval.max_version);
   }
 
-  // The standby cluster may hold the only copy of a range that the archive's cluster has lost, so it waits for the
-  // refill.
-  Result<std::vector<ArchivePartition>> list_intact_partitions(const KeyRange& range, Version version) const {
-    Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(range, version);
-    RETURN_IF_ERROR(partitions);
-    const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions);
-    if (lost_ranges.empty()) return partitions;
-    return make_error(ErrorCode::range_lost,
-                      "version {} of the archive lacks the lost range {}, so the standby cluster waits at version {}",
-                      version, quote_range(lost_ranges.front()), cursor_.version());
-  }
-
   Result<void> import_range(const KeyRange& range, Version version) {
     // The new job hides the previous one, whose publication may be the only record of the cursor.
     RETURN_IF_ERROR(send_mutations(0));
-    const Result<std::vector<ArchivePartition>> partitions = list_intact_partitions(range, version);
+    // The standby cluster may hold the only copy of a range that the archive's cluster has lost, so it waits for the
+    // refill.
+    const Result<std::vector<ArchivePartition>> partitions = list_intact_partitions(archive_, range, version);
     RETURN_IF_ERROR(partitions);
     const RangeReader read_range = create_range_reader(archive_, version);
     const Result<RowLayout> layout = scan_partitions(sessions_.observe_rows(read_range), *partitions, options_);
@@ -184,7 +175,6 @@ class Follower {
                           .replaces_rows = true,
                           .fingerprint = version,
                           .cursor_condition = create_condition(*position)};
-    RETURN_IF_ERROR(abort_outdated_job(database_, plan, options_.request_timeout));
     proto::StandbyCursor cursor;
     cursor.set_version(version);
     cursor.set_max_session_end(sessions_.get_max_session_end());
@@ -198,10 +188,10 @@ class Follower {
   const ArchiveReader& archive_;
   const TransferOptions& options_;
   std::uint64_t skipped_count_;
+  Version known_version_;             // The standby cluster has committed this version.
   proto::StandbyCursor cursor_;       // After mutations_.
   proto::CursorCondition condition_;  // Names the cursor before mutations_.
   std::string mutations_;
-  bool has_new_summary_ = false;
   std::optional<KeyRange> imported_range_;
   SessionEndTracker sessions_;
   std::deque<Future<proto::CommitReply>> replies_;
@@ -209,30 +199,95 @@ class Follower {
   Instant report_time_ = std::chrono::steady_clock::now();
 };
 
+// Opens the archive, loads it and replays it. Each step starts from the cluster's state, so any may be repeated.
+class FollowerSteps {
+ public:
+  FollowerSteps(const Database& database, const FollowOptions& follow, const TransferOptions& options)
+      : database_(database), follow_(follow), options_(options) {}
+
+  Result<std::optional<proto::StandbyCursor>> run_steps() {
+    Result<void> result;
+    for (Instant report_time;;) {
+      const Result<StandbyPosition> position = read_standby_position({database_, options_.request_timeout});
+      if (!position && is_permanent(position.error().code)) return std::unexpected(position.error());
+      if (position) {
+        const RestoreState& state = position->state;
+        if (state.is_complete && !state.is_standby) return finish_steps(position->cursor);
+        // Another follower has completed the load, which explains any error of this one's.
+        if (state.is_complete && !was_standby_) result = {};
+        was_standby_ = state.is_standby;
+        if (!result && is_final(result.error(), state)) return std::unexpected(std::move(result.error()));
+      }
+      if (const Instant now = std::chrono::steady_clock::now(); !result && now >= report_time) {
+        report_time = now + kReportInterval;
+        options_.report_progress("retrying: " + result.error().message);
+      }
+      result = position ? run_step(*position) : std::unexpected(position.error());
+      if (has_staged_part_) return std::nullopt;
+      if (!result) std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+
+ private:
+  // Until the cluster has begun to load it, a target without a readable manifest is more likely a wrong location.
+  bool is_final(const Error& error, const RestoreState& state) const {
+    return is_permanent(error.code) || (error.code == ErrorCode::corruption && !archive_ && state.backup_id == 0);
+  }
+
+  Result<std::optional<proto::StandbyCursor>> finish_steps(const proto::StandbyCursor& cursor) const {
+    if (was_standby_) return cursor;
+    return make_error(ErrorCode::invalid_argument,
+                      "the cluster is not a standby cluster: it was promoted or restored at version {} of the archive",
+                      cursor.version());
+  }
+
+  Result<void> run_step(const StandbyPosition& position) {
+    if (!archive_) {
+      Result<std::unique_ptr<ArchiveReader>> archive = ArchiveReader::open_archive(follow_.location);
+      RETURN_IF_ERROR(archive);
+      archive_ = std::move(*archive);
+    }
+    const ArchiveSummary summary = archive_->get_summary();
+    if (!summary.is_continuous) {
+      return make_error(ErrorCode::invalid_argument, "--follow needs a continuous archive, and {} is a one-time backup",
+                        follow_.location);
+    }
+    if (!position.state.is_complete) return load_rows();
+    if (position.state.backup_id != summary.backup_id) {
+      return make_error(ErrorCode::invalid_argument, "the cluster follows backup {:016x}, not backup {:016x}",
+                        position.state.backup_id, summary.backup_id);
+    }
+    return Follower(database_, *archive_, options_, position).replay_archive();
+  }
+
+  Result<void> load_rows() {
+    const Result<ArchiveSummary> summary = archive_->refresh_summary();
+    RETURN_IF_ERROR(summary);
+    if (summary->intervals.empty()) {
+      return make_error(ErrorCode::unavailable, "the archive's first copy of the rows is incomplete");
+    }
+    const Result<RestoreResult> result =
+        restore_cluster(database_, *archive_, {.part = follow_.part, .is_standby = true}, options_);
+    RETURN_IF_ERROR(result);
+    follow_.report_load(*archive_, *result);
+    has_staged_part_ = result->version == 0;
+    was_standby_ = true;
+    return {};
+  }
+
+  const Database& database_;
+  const FollowOptions& follow_;
+  const TransferOptions& options_;
+  std::unique_ptr<ArchiveReader> archive_;
+  bool was_standby_ = false;
+  bool has_staged_part_ = false;  // And other parts are missing.
+};
+
 }  // namespace
 
-Result<proto::StandbyCursor> follow_archive(const Database& database, const ArchiveReader& archive,
-                                            const TransferOptions& options) {
-  const std::uint64_t backup_id = archive.get_summary().backup_id;
-  Result<void> result;
-  for (Instant report_time;;) {
-    const Result<StandbyPosition> position = read_standby_position({database, options.request_timeout});
-    if (!position && is_permanent(position.error().code)) return std::unexpected(position.error());
-    if (position && position->state.backup_id != backup_id) {
-      return make_error(ErrorCode::invalid_argument, "the cluster follows backup {:016x}, not backup {:016x}",
-                        position->state.backup_id, backup_id);
-    }
-    // The promotion also explains any error of the last attempt.
-    if (position && !position->state.is_standby) return position->cursor;
-    if (!result && is_permanent(result.error().code)) return std::unexpected(std::move(result.error()));
-    if (const Instant now = std::chrono::steady_clock::now(); !result && now >= report_time) {
-      report_time = now + kReportInterval;
-      options.report_progress("retrying: " + result.error().message);
-    }
-    result =
-        position ? Follower(database, archive, options, *position).replay_archive() : std::unexpected(position.error());
-    if (!result) std::this_thread::sleep_for(kRetryDelay);
-  }
+Result<std::optional<proto::StandbyCursor>> follow_archive(const Database& database, const FollowOptions& follow,
+                                                           const TransferOptions& options) {
+  return FollowerSteps(database, follow, options).run_steps();
 }
 
 }  // namespace tillerkv

@@ -24,6 +24,10 @@ class WriteClassifier {
   }
 
   void record_commit(const ArchivedCommit& commit, CrossingCommits& commits) const {
+    // Together with an import outside, it may have undone a crossing commit of which the backup holds one side.
+    if (commit.is_import && inside_key_ && commits.uncertainty.empty()) {
+      commits.uncertainty = fmt::format("version {} restored or imported keys of the prefix", commit.version);
+    }
     if (!inside_key_ || !outside_key_ || ++commits.commit_count > CrossingCommits::kMaxListedCount) return;
     commits.first_commits.push_back({commit.version, commit.commit_time_ms, std::string(commit.client_id),
                                      std::string(commit.annotation), std::string(*inside_key_),
@@ -49,7 +53,7 @@ Result<void> search_archive(const ArchiveReader& archive, const KeyRange& range,
     return Result<void>();
   };
   return archive.read_commits(range, versions.after_version, versions.last_version, OutsideMutations::keys,
-                              classify_commit);
+                              classify_commit, classify_commit);
 }
 
 // Appends the changes of one page, and returns the next cursor.
@@ -80,7 +84,12 @@ Result<Version> search_live_log(const client::RawClient& client, const KeyRange&
         WriteClassifier classifier(range);
         for (const ChangeMutation& mutation : change.mutations) classifier.add_write(mutation.key, mutation.end);
         const auto time_ms = static_cast<std::uint64_t>(change.commit_time.time_since_epoch().count());
-        classifier.record_commit({change.version, time_ms, change.client_id, change.annotation}, commits);
+        classifier.record_commit({.version = change.version,
+                                  .commit_time_ms = time_ms,
+                                  .client_id = change.client_id,
+                                  .annotation = change.annotation,
+                                  .is_import = change.mutations.front().type == ChangeMutation::Type::import},
+                                 commits);
       }
     }
   }

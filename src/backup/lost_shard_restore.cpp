@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <ranges>
-
 #include "backup/later_commits.h"
 #include "backup/mutation_overlay.h"
 #include "client/feed/log_page.h"
@@ -22,39 +20,25 @@ struct RangePlan {
   }
 };
 
-// Returns a late version at which the archive holds `range`. Its copies from after the loss lack the rows.
-Result<Version> find_intact_version(const ArchiveReader& archive, const KeyRange& range) {
-  const auto is_intact = [&](Version version) {
-    const Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, version);
-    return partitions && list_lost_partitions(*partitions).empty();
-  };
-  const ArchiveSummary summary = archive.get_summary();
-  for (const RestorableInterval& interval : std::views::reverse(summary.intervals)) {
-    if (is_intact(interval.max_version)) return interval.max_version;
-    if (!is_intact(interval.min_version)) continue;
-    return *std::ranges::partition_point(std::views::iota(interval.min_version, interval.max_version + 1), is_intact) -
-           1;
-  }
-  return make_error(ErrorCode::invalid_argument, "no restorable version of backup {:016x} holds the lost range {}",
-                    summary.backup_id, quote_range(range));
-}
-
 // A lost range rejects writes, so its rows at `live_version` are those at its loss.
 Result<void> read_later_mutations(const client::RawClient& client, const ArchiveReader& archive, Version live_version,
                                   RangePlan& plan) {
   const KeyRange& range = plan.restored.range;
   std::vector<LogInterval>& missing_versions = plan.restored.missing_versions;
-  const auto add_commit = [&](Version version, std::string_view mutations, bool is_import) {
-    // The log holds only the clear_range of an import.
-    if (is_import) missing_versions.push_back({version - 1, version});
+  const auto add_mutations = [&](std::string_view mutations) {
     visit_mutations(mutations, std::bind_front(&MutationOverlay::add_mutation, &plan.overlay));
+    return Result<void>();
+  };
+  // The log lacks the rows of an import, so the range keeps those that preceded it.
+  const auto skip_import = [&](Version version) {
+    missing_versions.push_back({version - 1, version});
+    return Result<void>();
   };
   const auto read_archive = [&](const LogInterval& versions) {
-    return archive.read_commits(range, versions.after_version, versions.last_version, OutsideMutations::none,
-                                [&](const ArchivedCommit& commit) {
-                                  add_commit(commit.version, commit.mutations, commit.is_import);
-                                  return Result<void>();
-                                });
+    return archive.read_commits(
+        range, versions.after_version, versions.last_version, OutsideMutations::none,
+        [&](const ArchivedCommit& commit) { return add_mutations(commit.mutations); },
+        [&](const ArchivedCommit& commit) { return skip_import(commit.version); });
   };
   const auto read_live_log = [&](const LogInterval& versions) -> Result<Version> {
     Result<client::LogPage> page =
@@ -62,7 +46,8 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
     RETURN_IF_ERROR(page);
     for (const LogRecordPtr& record : page->records) {
       record->visit_entries([&](Version version, std::string_view mutations) {
-        if (version > versions.after_version) add_commit(version, mutations, record->find_publication() != nullptr);
+        if (version <= versions.after_version) return;
+        std::ignore = record->find_publication() != nullptr ? skip_import(version) : add_mutations(mutations);
       });
     }
     return page->version;
@@ -89,8 +74,13 @@ Result<void> check_missing_versions(const RestoredRange& restored, bool allows_g
 
 Result<void> plan_range(const client::RawClient& client, const ArchiveReader& archive, bool allows_gaps,
                         const TransferOptions& options, RangePlan& plan) {
-  const Result<Version> backup_version = find_intact_version(archive, plan.restored.range);
-  RETURN_IF_ERROR(backup_version);
+  const Result<std::optional<Version>> intact_version = find_intact_version(archive, plan.restored.range);
+  RETURN_IF_ERROR(intact_version);
+  const std::optional<Version>& backup_version = *intact_version;
+  if (!backup_version) {
+    return make_error(ErrorCode::invalid_argument, "no restorable version of backup {:016x} holds the lost range {}",
+                      archive.get_summary().backup_id, quote_range(plan.restored.range));
+  }
   plan.restored.result.backup_version = *backup_version;
   const Result<Version> live_version = client.confirm_version().wait();
   RETURN_IF_ERROR(live_version);
@@ -113,7 +103,10 @@ Result<void> plan_range(const client::RawClient& client, const ArchiveReader& ar
 std::uint64_t compute_fingerprint(const RangePlan& plan) {
   std::string input = describe_versions(plan.restored.missing_versions);
   append_string(input, plan.restored.range.begin);
-  for (const RowLayout::Block& block : plan.layout.blocks) append_string(input, block.range.end);
+  for (const RowLayout::Block& block : plan.layout.blocks) {
+    append_string(input, block.range.end);
+    append_fixed64(input, block.totals.byte_count);
+  }
   return XXH3_64bits(input.data(), input.size());
 }
 
@@ -123,7 +116,6 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
   const KeyRange& range = plan.restored.range;
   const ImportPlan import{
       .job_name = get_lost_shard_job_name(), .replaces_rows = true, .fingerprint = compute_fingerprint(plan)};
-  RETURN_IF_ERROR(abort_outdated_job(database, import, options.request_timeout));
   // Another command may have refilled the range, and clients may have written to it since.
   const auto check_range_is_lost = [&] -> Result<void> {
     Result<std::vector<KeyRange>> readable_ranges = list_readable_ranges(client, range).wait();
@@ -142,6 +134,8 @@ std::string get_lost_shard_job_name() { return derive_job_name("lost-shards", {}
 Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const ArchiveReader& archive,
                                                        bool allows_gaps, const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
+  // This query needs the admin role, unlike the import of a range without system rows.
+  RETURN_IF_ERROR(read_restore_state(client));
   const Result<proto::ImportReply> imports = query_imports(client).wait();
   RETURN_IF_ERROR(imports);
   // The backup of an earlier release does not identify its cluster, so every later version counts as missing.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/writer/version_pin.h"
 #include "client/raw_client.h"
 #include "common/bytes.h"
 #include "common/keys.h"
@@ -16,8 +17,9 @@ constexpr std::size_t kSummaryKeyCount = 10;
 class Planner {
  public:
   Planner(const Database& database, const KeyRange& range, const std::vector<KeyRange>& readable_ranges,
-          const TransferOptions& options)
+          std::optional<Version> live_version, const TransferOptions& options)
       : client_(database, options.request_timeout),
+        live_version_(live_version),
         transfer_(options, "compared", /*expected_bytes=*/0),
         unread_ranges_(readable_ranges.rbegin(), readable_ranges.rend()) {
     plan_.range = range;
@@ -55,9 +57,9 @@ class Planner {
     }
   }
 
-  // Each page is read at a current version, so that a long comparison keeps no old version alive.
+  // By default each page is read at a current version, so that a long comparison keeps no old version alive.
   Result<void> read_page() {
-    const Result<Version> version = client_.confirm_version().wait();
+    const Result<Version> version = live_version_ ? *live_version_ : client_.confirm_version().wait();
     RETURN_IF_ERROR(version);
     Result<proto::RangeReply> page = client_.read_page(*version, unread_ranges_.back()).wait();
     RETURN_IF_ERROR(page);
@@ -73,12 +75,59 @@ class Planner {
   }
 
   client::RawClient client_;
+  std::optional<Version> live_version_;
   Transfer transfer_;
   std::vector<KeyRange> unread_ranges_;  // Descending.
   proto::RangeReply page_;
   ByteReader live_rows_{""};  // The rest of page_.
   PrefixRestorePlan plan_;
 };
+
+// Returns the plan without its crossing commits.
+Result<PrefixRestorePlan> compare_rows(const Database& database, const KeyRange& range, const ArchiveReader& archive,
+                                       Version backup_version, std::optional<Version> live_version,
+                                       const TransferOptions& options) {
+  Result<std::vector<ArchivePartition>> partitions = list_intact_partitions(archive, range, backup_version);
+  RETURN_IF_ERROR(partitions);
+  Result<std::vector<KeyRange>> readable_ranges =
+      list_readable_ranges(client::RawClient(database, options.request_timeout), range).wait();
+  RETURN_IF_ERROR(readable_ranges);
+  Planner planner(database, range, *readable_ranges, live_version, options);
+  const RangeReader compare_range = [&](const KeyRange& partition, const ArchiveReader::RowVisitor& visit_row) {
+    return archive.read_rows(partition, backup_version,
+                             [&](std::string_view key, std::string_view value) -> Result<void> {
+                               RETURN_IF_ERROR(planner.add_backup_row(key, value));
+                               return visit_row(key, value);
+                             });
+  };
+  Result<RowLayout> layout = scan_partitions(compare_range, *partitions, {.thread_count = 1});
+  RETURN_IF_ERROR(layout);
+  Result<PrefixRestorePlan> plan = planner.finish_plan();
+  RETURN_IF_ERROR(plan);
+  plan->backup_version = plan->crossing_commits.last_version = backup_version;
+  plan->layout = std::move(*layout);
+  return plan;
+}
+
+// Completes a plan without changes. Returns a version at which the range equals the backup's, and no earlier restore
+// reserves it.
+Result<Version> confirm_equal_rows(const Database& database, const PrefixRestorePlan& plan,
+                                   const ArchiveReader& archive, const std::string& job_name,
+                                   const TransferOptions& options) {
+  RETURN_IF_ERROR(abort_outdated_job(database, {.job_name = job_name}, options.request_timeout));
+  const client::RawClient client(database, options.request_timeout);
+  Result<Version> version = client.confirm_version().wait();
+  RETURN_IF_ERROR(version);
+  const VersionPin pin(client, *version, /*is_urgent=*/false);
+  const Result<PrefixRestorePlan> current =
+      compare_rows(database, plan.range, archive, plan.backup_version, *version, options);
+  RETURN_IF_ERROR(current);
+  if (!current->has_changes()) return version;
+  return make_error(ErrorCode::conflict,
+                    "prefix {} was written after the preview, which found no difference. No row was changed; repeat "
+                    "the command",
+                    quote_key(plan.range.begin));
+}
 
 // Restored keys and values can contain versions of the backup's cluster, which this one must not assign again.
 Result<void> advance_version(const client::RawClient& client, std::uint64_t backup_id, Version backup_version) {
@@ -103,30 +152,8 @@ Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const Ke
     return make_error(ErrorCode::invalid_argument, "prefix {} must have 1 to {} bytes and not start with byte 0xff",
                       quote_key(prefix), kMaxKeyBytes);
   }
-  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, backup_version);
-  RETURN_IF_ERROR(partitions);
-  if (const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions); !lost_ranges.empty()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "prefix {} overlaps {}, which was lost before this backup; use an earlier backup or version",
-                      quote_key(prefix), quote_range(lost_ranges.front()));
-  }
-  Result<std::vector<KeyRange>> readable_ranges =
-      list_readable_ranges(client::RawClient(database, options.request_timeout), range).wait();
-  RETURN_IF_ERROR(readable_ranges);
-  Planner planner(database, range, *readable_ranges, options);
-  const RangeReader compare_range = [&](const KeyRange& partition, const ArchiveReader::RowVisitor& visit_row) {
-    return archive.read_rows(partition, backup_version,
-                             [&](std::string_view key, std::string_view value) -> Result<void> {
-                               RETURN_IF_ERROR(planner.add_backup_row(key, value));
-                               return visit_row(key, value);
-                             });
-  };
-  Result<RowLayout> layout = scan_partitions(compare_range, *partitions, {.thread_count = 1});
-  RETURN_IF_ERROR(layout);
-  Result<PrefixRestorePlan> plan = planner.finish_plan();
+  Result<PrefixRestorePlan> plan = compare_rows(database, range, archive, backup_version, std::nullopt, options);
   RETURN_IF_ERROR(plan);
-  plan->backup_version = plan->crossing_commits.last_version = backup_version;
-  plan->layout = std::move(*layout);
   RETURN_IF_ERROR(find_crossing_commits({database, options.request_timeout}, archive, range, plan->crossing_commits));
   return plan;
 }
@@ -164,7 +191,7 @@ Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan
   Result<Version> version = plan.has_changes()
                                 ? import_rows(database, import, create_range_reader(archive, plan.backup_version),
                                               plan.layout, options, check_reservation)
-                                : client.confirm_version().wait();
+                                : confirm_equal_rows(database, plan, archive, import.job_name, options);
   RETURN_IF_ERROR(version);
   return RestoreResult{plan.backup_version, plan.has_changes() ? plan.layout.sum_totals() : TransferTotals(), *version};
 }

@@ -42,6 +42,7 @@ Result<void> check_crossing_commits(const PrefixRestorePlan& plan);
 
 // Moves the cluster's version above the backup's, then replaces the rows in one commit. It first extends
 // plan.crossing_commits through the reservation of the prefix, and repeats check_crossing_commits unless `is_forced`.
+// A plan without changes fails with `conflict` if the rows differ by now.
 Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan& plan, const ArchiveReader& archive,
                                      bool is_forced, const TransferOptions& options);
 

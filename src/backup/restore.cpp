@@ -54,15 +54,33 @@ Result<RestoreState> begin_restore(const Database& database, std::uint64_t backu
   }
 }
 
+Result<void> check_lost_ranges(const ArchiveReader& archive, Version version, const ClusterRestoreOptions& restore) {
+  const auto check_range = [&](std::string_view begin, std::string_view advice) -> Result<void> {
+    auto partitions = list_intact_partitions(archive, {std::string(begin), std::string(kKeySpaceEnd)}, version);
+    if (!partitions && partitions.error().code == ErrorCode::range_lost) {
+      partitions.error().message += restore.is_standby ? ". The standby cluster waits for the refill" : advice;
+    }
+    RETURN_IF_ERROR(partitions);
+    return {};
+  };
+  RETURN_IF_ERROR(check_range(kSystemKeyBegin,
+                              ". It held outcomes and sessions, so a commit could apply twice: restore an intact "
+                              "version or backup, or load the other rows with --prefix"));
+  if (restore.lost_user_ranges == LostRanges::skip) return {};
+  return check_range("", ". To restore this version without the lost rows, add --force");
+}
+
 Result<RestoreResult> restore_version(const Database& database, const ArchiveReader& archive, Version backup_version,
                                       const ClusterRestoreOptions& restore, const TransferOptions& options) {
   const std::uint64_t backup_id = archive.get_summary().backup_id;
+  RETURN_IF_ERROR(check_lost_ranges(archive, backup_version, restore));
   Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(get_whole_key_space(), backup_version);
   RETURN_IF_ERROR(partitions);
   const RangeReader read_range = create_range_reader(archive, backup_version);
   SessionEndTracker sessions;
   const RangeReader observe_range = sessions.observe_rows(read_range);
-  Result<RowLayout> layout = scan_partitions(observe_range, *partitions, options, restore.part);
+  Result<RowLayout> layout =
+      scan_partitions(observe_range, *partitions, options, restore.part, restore.lost_user_ranges);
   RETURN_IF_ERROR(layout);
   if (restore.part.count > 1) {
     // Any part may be the last, which needs the sessions of all.

@@ -17,7 +17,8 @@ struct ClusterRestoreOptions {
   // By default that of the cluster's incomplete restore, or else the newest. It is rounded down to the end of a batch.
   std::optional<Version> version;
   RestorePart part;
-  bool is_standby = false;  // The cluster then refuses commits until its promotion.
+  bool is_standby = false;                         // The cluster then refuses commits until its promotion.
+  LostRanges lost_user_ranges = LostRanges::fail;  // Lost outcomes and sessions always fail.
 };
 
 // Fails if no version is restorable.

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <ranges>
+
 #include "common/bytes.h"
 #include "protocol/rows.h"
 
@@ -58,7 +60,7 @@ TransferTotals RowLayout::sum_totals() const {
 }
 
 Result<RowLayout> scan_partitions(const RangeReader& read_range, std::span<const ArchivePartition> partitions,
-                                  TransferOptions options, const RestorePart& part) {
+                                  TransferOptions options, const RestorePart& part, LostRanges lost_ranges) {
   // The rate limit protects the cluster, which this pass does not use.
   options.max_bytes_per_second = 0;
   Transfer transfer(options, "verified", /*expected_bytes=*/0);
@@ -66,7 +68,10 @@ Result<RowLayout> scan_partitions(const RangeReader& read_range, std::span<const
   RETURN_IF_ERROR(transfer.run_tasks(partitions.size(), [&](std::size_t index) -> Result<void> {
     const ArchivePartition& partition = partitions[index];
     std::vector<Block>& blocks = blocks_by_partition[index];
-    if (index % part.count == part.index) return scan_partition(read_range, partition.range, transfer, blocks);
+    const bool is_skipped = partition.is_lost && lost_ranges == LostRanges::skip;
+    if (index % part.count == part.index && !is_skipped) {
+      return scan_partition(read_range, partition.range, transfer, blocks);
+    }
     blocks = {{partition.range, {partition.row_count, partition.byte_count}, /*is_in_part=*/false}};
     return {};
   }));
@@ -84,6 +89,7 @@ Result<Version> import_rows(const Database& database, ImportPlan plan, const Ran
   plan.part_index = layout.part.index;
   plan.part_count = layout.part.count;
   sample_blocks(layout, plan);
+  RETURN_IF_ERROR(abort_outdated_job(database, plan, options.request_timeout));
 
   std::vector<std::size_t> block_indexes;
   std::uint64_t part_bytes = 0;
@@ -117,7 +123,8 @@ Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan
   Result<proto::ImportReply> imports = query_imports({database, timeout}, plan.job_name).wait();
   RETURN_IF_ERROR(imports);
   const proto::ImportJob& job = imports->job();
-  const bool is_resumable = !job.parts().empty() && job.parts(0).fingerprint() == plan.fingerprint;
+  const bool is_resumable =
+      get_job_range(job) == plan.range && (job.parts().empty() || job.parts(0).fingerprint() == plan.fingerprint);
   if (job.id() != 0 && is_job_active(job) && !is_resumable) {
     RETURN_IF_ERROR(abort_import(database, job.name(), get_job_range(job), timeout));
   }
@@ -132,6 +139,36 @@ std::vector<KeyRange> list_lost_partitions(std::span<const ArchivePartition> par
     ranges.back().end = partition.range.end;
   }
   return ranges;
+}
+
+Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive, const KeyRange& range) {
+  const ArchiveSummary summary = archive.get_summary();
+  for (const RestorableInterval& interval : std::views::reverse(summary.intervals)) {
+    for (Version end_version = interval.max_version + 1; end_version > interval.min_version;) {
+      const Version version = end_version - 1;
+      const Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, version);
+      RETURN_IF_ERROR(partitions);
+      for (const ArchivePartition& partition : *partitions) {
+        if (partition.is_lost) end_version = std::min({end_version, version, partition.lost_version});
+      }
+      if (end_version > version) return version;
+    }
+  }
+  return std::nullopt;
+}
+
+Result<std::vector<ArchivePartition>> list_intact_partitions(const ArchiveReader& archive, const KeyRange& range,
+                                                             Version version) {
+  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, version);
+  RETURN_IF_ERROR(partitions);
+  const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions);
+  if (lost_ranges.empty()) return partitions;
+  const Result<std::optional<Version>> intact_version = find_intact_version(archive, range);
+  RETURN_IF_ERROR(intact_version);
+  return make_error(ErrorCode::range_lost, "the range {} was lost before version {} of the backup; {}",
+                    quote_range(lost_ranges.front()), version,
+                    *intact_version ? fmt::format("the newest intact version is {}", **intact_version)
+                                    : "none of its versions is intact");
 }
 
 }  // namespace tillerkv

@@ -26,7 +26,7 @@ struct RowLayout {
   struct Block {
     KeyRange range;
     TransferTotals totals;
-    bool is_in_part = true;
+    bool is_in_part = true;  // Never set for a lost partition.
   };
 
   RestorePart part;
@@ -35,21 +35,33 @@ struct RowLayout {
   TransferTotals sum_totals() const;
 };
 
+// How to treat a range that the archive's cluster had lost.
+enum class LostRanges : std::uint8_t { fail, skip };
+
 // Reads the partitions of `part`, in key order if options.thread_count is 1.
 Result<RowLayout> scan_partitions(const RangeReader& read_range, std::span<const ArchivePartition> partitions,
-                                  TransferOptions options, const RestorePart& part = {});
+                                  TransferOptions options, const RestorePart& part = {},
+                                  LostRanges lost_ranges = LostRanges::fail);
 
 // Replaces the rows in the range of `layout`. `plan` supplies only job_name, fingerprint, replaces_rows and
 // cursor_condition. `check_reservation` runs once the range rejects writes, and aborts the job by invalid_argument.
-// Returns ImportResult::version.
+// It resumes or replaces an interrupted job with that name. Returns ImportResult::version.
 Result<Version> import_rows(const Database& database, ImportPlan plan, const RangeReader& read_range,
                             const RowLayout& layout, const TransferOptions& options,
                             const std::function<Result<void>()>& check_reservation = {});
 
-// Aborts the active job with the name of `plan`, unless it can be resumed with the plan's fingerprint.
+// Aborts the active job with the name of `plan`, unless it can be resumed with the plan's range and fingerprint. No
+// job has an empty range.
 Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan, Duration timeout);
 
 // Returns the ascending ranges that the archive's cluster had lost.
 std::vector<KeyRange> list_lost_partitions(std::span<const ArchivePartition> partitions);
+
+// Returns the newest restorable version at which the archive lacks no part of `range`, if there is one.
+Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive, const KeyRange& range);
+
+// Returns the partitions of `range` at `version`. Fails with range_lost if one is lost, and names an intact version.
+Result<std::vector<ArchivePartition>> list_intact_partitions(const ArchiveReader& archive, const KeyRange& range,
+                                                             Version version);
 
 }  // namespace tillerkv

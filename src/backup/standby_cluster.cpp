@@ -11,29 +11,26 @@ namespace {
 using Restore = proto::AdminRequest::Restore;
 
 constexpr Duration kPollInterval = 500ms;
-// The first new report can describe a manifest that was read before the call.
-constexpr int kRequiredReportCount = 2;
 
-// Waits until the cursor reaches an end of the archive that a follower has read after the call.
-Result<void> wait_for_follower(const client::RawClient& client, proto::StandbyCursor cursor,
+// Waits until the cursor reaches an end of the archive that a follower has read after `start` was committed.
+Result<void> wait_for_follower(const client::RawClient& client, const StandbyPosition& start,
                                const TransferOptions& options) {
-  const Instant start_time = std::chrono::steady_clock::now();
-  Version archived_version = 0;
-  for (int report_count = 0;;) {
+  const Instant deadline = std::chrono::steady_clock::now() + options.request_timeout;
+  std::optional<Version> archived_version;
+  while (true) {
     std::this_thread::sleep_for(kPollInterval);
     const Result<StandbyPosition> position = read_standby_position(client);
     RETURN_IF_ERROR(position);
-    const Instant now = std::chrono::steady_clock::now();
-    const proto::StandbyCursor previous = std::exchange(cursor, position->cursor);
-    const bool has_report = cursor.report_number() != previous.report_number();
-    if (report_count < kRequiredReportCount) archived_version = cursor.archived_version();
-    if (has_report) ++report_count;
-
-    const bool is_current = cursor.version() >= archived_version;
-    if (!position->state.is_standby || (is_current && report_count >= kRequiredReportCount)) return {};
-    const std::string lag = fmt::format("the standby cluster is at version {}, and the archive at {} or later",
-                                        cursor.version(), std::max(archived_version, cursor.version()));
-    if (now - start_time >= options.request_timeout) {
+    const proto::StandbyCursor& cursor = position->cursor;
+    if (!archived_version && cursor.report_version() >= start.read_version) {
+      archived_version = cursor.archived_version();
+    }
+    if (!position->state.is_standby || (archived_version && cursor.version() >= *archived_version)) return {};
+    const std::string lag =
+        fmt::format("the standby cluster is at version {}, and {}", cursor.version(),
+                    archived_version ? fmt::format("the archive at {} or later", *archived_version)
+                                     : "no follower has reported the end of the archive since this command began");
+    if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(ErrorCode::timeout,
                         "{}. It was not promoted: let `restore --follow` catch up, or add --force to give up the "
                         "later commits",
@@ -80,14 +77,12 @@ Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_f
     return make_error(ErrorCode::invalid_argument, "the cluster is not a standby cluster{}",
                       position->state.is_in_progress() ? ": " + position->state.make_refusal().message : "");
   }
-  if (position->state.is_standby && !is_forced) RETURN_IF_ERROR(wait_for_follower(client, position->cursor, options));
+  if (position->state.is_standby && !is_forced) RETURN_IF_ERROR(wait_for_follower(client, *position, options));
   proto::CommitRequest request = create_restore_request(Restore::PROMOTE);
   request.mutable_admin()->mutable_restore()->set_session_sequence_floor(
       SessionEndTracker(position->cursor.max_session_end()).draw_sequence_floor());
   RETURN_IF_ERROR(client.send_commit(std::move(request)).wait());
-  // No version is 0, so this frees the range of any import that the follower has begun.
-  RETURN_IF_ERROR(
-      abort_outdated_job(database, {.job_name = get_standby_job_name(), .fingerprint = 0}, options.request_timeout));
+  RETURN_IF_ERROR(abort_outdated_job(database, {.job_name = get_standby_job_name()}, options.request_timeout));
   position = read_standby_position(client);
   RETURN_IF_ERROR(position);
   return position->cursor;

@@ -407,6 +407,8 @@ def test_only_prefix_restore_works_without_admin_role(start_cluster, tmp_path):
     require_success(source, "backup", tmp_path / "backup", *select_role(source, "admin"))
     assert "admin role" in require_failure(target, "restore", tmp_path / "backup", *select_role(target, "read-write"))
     require_success(target, "restore", tmp_path / "backup", *select_role(target, "admin"))
+    arguments = ("restore", tmp_path / "backup", "--lost-shards")
+    assert "admin role" in require_failure(source, *arguments, *select_role(source, "read-write"))
     require_success(target, "set", "player/1/gold", 6, *select_role(target, "read-write"))
     arguments = ("restore", tmp_path / "backup", "--prefix", "player/1/", "--yes", "--force")
     assert "read-write role" in require_failure(target, *arguments, *select_role(target, "read-only"))

@@ -2,8 +2,11 @@
 
 import pytest
 import tillerkv
+from archive_support import start_archiver
 from lost_shard_support import kill_user_shard
+from test_backup import require_failure
 from test_health import wait_for_problem
+from test_standby_cluster import follow_until_report, wait_until_replayed
 from test_zones import KEYS, read_rows, run_command, run_successfully, write_row
 
 
@@ -26,7 +29,9 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     lost_keys = {key for key in KEYS for lost in lost_ranges if lost["begin"] <= key.decode() < lost["end"]}
     assert lost_key in lost_keys and len(lost_keys) < len(KEYS)
     new_cluster = start_cluster()
-    assert run_successfully(new_cluster, "restore", tmp_path / "rest")[0]["lost_ranges"] == lost_ranges
+    assert run_successfully(new_cluster, "restore", tmp_path / "rest", "--verify-only")[0]["lost_ranges"] == lost_ranges
+    assert "add --force" in require_failure(new_cluster, "restore", tmp_path / "rest")
+    assert run_successfully(new_cluster, "restore", tmp_path / "rest", "--force")[0]["lost_ranges"] == lost_ranges
     expected_rows = rows | dict.fromkeys(lost_keys) | {b"written-later": b"value"}
     assert read_rows(new_cluster, expected_rows) == expected_rows
     prefix_options = ["--prefix", lost_key.decode(), "--yes", "--force"]
@@ -34,6 +39,13 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     assert "was lost before" in run_command(new_cluster, "restore", tmp_path / "rest", *prefix_options).stderr
     assert read_rows(new_cluster, [lost_key]) == {lost_key: rows[lost_key]}
 
-    run_successfully(cluster, "restore", setup.backup, "--prefix", "row/", "--yes", "--force")
+    standby, archive = start_cluster(), tmp_path / "archive"
+    with start_archiver(cluster, archive), follow_until_report(standby, archive, "waits for the refill"):
+        run_successfully(cluster, "restore", setup.backup, "--prefix", "row/", "--yes", "--force")
+        for lost in run_successfully(cluster, "restore", setup.backup, "--lost-shards", "--force")[0]["ranges"]:
+            assert lost["rows"] == 0
+        wait_until_replayed(cluster, standby)
+        run_successfully(standby, "promote")
+    assert read_rows(standby, KEYS) == rows
     assert read_rows(cluster, KEYS) == rows
     write_row(cluster, lost_key)

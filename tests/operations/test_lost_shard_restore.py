@@ -46,6 +46,12 @@ def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):
     lose_servers(cluster, run_successfully(cluster, "shards")[-1]["replicas"])
     assert "full restore" in require_failure(cluster, "restore", tmp_path / "backup", "--lost-shards", "--force")
 
+    target = start_cluster()
+    require_success(cluster, "backup", tmp_path / "later")
+    for arguments in ((), ("--force",)):
+        assert "could apply twice" in require_failure(target, "restore", tmp_path / "later", *arguments)
+    require_success(target, "restore", tmp_path / "backup")
+
 
 def test_unarchived_import_is_named_and_needs_force(start_cluster, tmp_path):
     def import_row(cluster, key):
@@ -64,3 +70,17 @@ def test_unarchived_import_is_named_and_needs_force(start_cluster, tmp_path):
         read_rows(cluster)
     require_success(cluster, *command, "--force")
     assert dict(read_rows(cluster)) == rows | {key: b"later"}
+
+
+def test_forced_restore_keeps_rows_below_unarchived_prefix_restore(start_cluster, tmp_path):
+    def roll_back_row(cluster, key):
+        backup = tmp_path / f"rollback-{cluster.directory.name}"
+        require_success(cluster, "set", key.decode(), "restored")
+        require_success(cluster, "backup", backup)
+        require_success(cluster, "set", key.decode(), "undone")
+        require_success(cluster, "restore", backup, "--prefix", key.decode(), "--yes")
+
+    setup = kill_user_shard(start_cluster, tmp_path, roll_back_row)
+    declare_disks_lost(setup.cluster, setup.shard["replicas"])
+    require_success(setup.cluster, "restore", setup.backup, "--lost-shards", "--force")
+    assert dict(read_rows(setup.cluster)) == setup.rows | {setup.key: b"undone"}

@@ -3,6 +3,7 @@
 import os
 import pty
 import random
+import signal
 import subprocess
 import time
 import types
@@ -11,7 +12,8 @@ import pytest
 import tillerkv
 from archive_support import format_time, start_archiver, wait_for_version
 from restore_support import SHORT_LOG, Workload, trim_log
-from test_backup import read_rows, require_failure, require_success
+from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, start_transfer, write_rows
+from test_import import write_file
 
 
 @pytest.fixture(scope="module")
@@ -165,3 +167,68 @@ def test_tuple_prefix_excludes_longer_last_element(start_cluster, tmp_path):
         require_success(cluster, "set", "--tuple", key, value)
     require_success(cluster, "restore", tmp_path / "backup", "--tuple", "--prefix", '["alice"]', "--yes")
     assert [value for _, value in read_rows(cluster)] == [b"kept"]
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_prefix_restore_needs_force_after_later_restore_of_prefix(start_cluster, tmp_path, is_archived):
+    cluster, archive = start_cluster(), tmp_path / "archive"
+    with tillerkv.connect(cluster.addresses) as db, start_archiver(cluster, archive) as archiver:
+        early_version = commit_rows(db, {b"bob/sword": b"+3"})
+        trade_version = commit_rows(db, {b"bob/sword": None, b"alice/sword": b"+3"})
+        wait_for_version(archive, trade_version)
+        if not is_archived:
+            archiver.send_signal(signal.SIGSTOP)
+        for prefix in ("alice/", "bob/"):
+            arguments = ("--prefix", prefix, "--version", early_version, "--yes", "--force")
+            version = require_success(cluster, "restore", archive, *arguments)["version"]
+        if is_archived:
+            wait_for_version(archive, version)
+        arguments = ("--prefix", "alice/", "--version", trade_version, "--yes")
+        assert "add --force" in require_failure(cluster, "restore", archive, *arguments)
+    assert read_rows(cluster) == [(b"bob/sword", b"+3")]
+
+
+def test_prefix_restore_without_changes_fails_after_write_during_prompt(start_cluster, tmp_path):
+    cluster = start_cluster()
+    controller, terminal = pty.openpty()
+    require_success(cluster, "set", "alice/sword", "+3")
+    require_success(cluster, "backup", tmp_path / "backup")
+    command = cluster.build_command("restore", tmp_path / "backup", "--prefix", "alice/")
+    with open(controller) as output, open(terminal):
+        with subprocess.Popen(command, stdin=terminal, stderr=terminal, stdout=subprocess.PIPE, text=True) as process:
+            assert any("type yes" in line for line in output)
+            require_success(cluster, "set", "alice/sword", "broken")
+            os.write(controller, b"yes\n")
+            assert "written after the preview" in process.communicate(timeout=300)[0]
+    assert process.returncode != 0 and read_rows(cluster) == [(b"alice/sword", b"broken")]
+
+
+@pytest.mark.parametrize("has_changes", [False, True])
+def test_prefix_restore_of_other_version_replaces_interrupted_one(start_cluster, tmp_path, has_changes):
+    source, target, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    command = ("restore", archive, "--prefix", "large/", "--yes", "--force")
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, LARGE_ROWS)
+        with start_archiver(source, archive):
+            with start_transfer(target, *command):
+                pass
+            transaction = db.begin()
+            transaction.clear_range(b"large/001" if has_changes else b"large/", b"large0")
+            wait_for_version(archive, transaction.commit())
+    assert require_success(target, *command)["transactions"] == has_changes
+    require_success(target, "set", "large/later", "")
+    assert read_rows(target) == read_rows(source) + [(b"large/later", b"")]
+
+
+def test_longest_keys_survive_import_backup_and_every_restore(start_cluster, tmp_path):
+    source, target = start_cluster("--tables", 4), start_cluster("--tables", 4)
+    prefix = b"k" * 9990
+    rows = [(prefix + b"%010d" % index, b"v" * 10_000) for index in range(1500)]
+    require_success(source, "import", "--prefix", prefix.decode(), write_file(tmp_path / "rows.jsonl", rows))
+    later_rows = [(prefix + b"9%09d" % index, value) for index, (_, value) in enumerate(LARGE_ROWS)]
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, later_rows)
+    require_success(source, "backup", tmp_path / "backup")
+    require_success(start_cluster(), "restore", tmp_path / "backup", "--prefix", "k", "--yes", "--force")
+    require_success(target, "restore", tmp_path / "backup")
+    assert read_rows(target) == rows + later_rows

@@ -2,13 +2,16 @@
 
 import contextlib
 import itertools
+import os
 import signal
+import subprocess
 
+import pytest
 import tillerkv
-from archive_support import start_archiver, wait_for_version
+from archive_support import read_lines, start_archiver, wait_for_version
 from local_cluster import wait_until
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
-from test_backup import read_rows, require_failure, require_success
+from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, start_transfer, write_rows
 from test_import import generate_rows, write_file
 
 marker_numbers = itertools.count()
@@ -32,6 +35,21 @@ def start_follower(source, standby, archive, *arguments):
     with BackgroundCommand(standby, "restore", archive, "--follow", *arguments) as follower:
         wait_until_replayed(source, standby)
         yield follower
+
+
+@contextlib.contextmanager
+def run_until_report(cluster, text, *arguments):
+    """Yields a command's process once it has written `text` to standard error, and kills it afterwards."""
+    with subprocess.Popen(cluster.build_command(*arguments), stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any(text in line for line in process.stderr)
+            yield process
+        finally:
+            process.kill()
+
+
+def follow_until_report(standby, archive, text):
+    return run_until_report(standby, text, "restore", archive, "--follow")
 
 
 def test_two_followers_under_faults_equal_model_at_promotion(start_cluster, tmp_path):
@@ -145,3 +163,91 @@ def test_promotion_waits_for_commits_that_were_archived_during_import(start_clus
             wait_for_version(archive, version)
         assert require_success(standby, "promote")["backup_version"] >= version
     assert read_rows(standby) == read_rows(source)
+
+
+def test_promotion_needs_force_while_later_commits_wait_for_copy_of_import(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
+    with start_archiver(source, archive, "--max-mib-per-second", 1) as archiver:
+        with start_follower(source, standby, archive):
+            require_success(source, "import", "--prefix", "p/", path)
+            require_success(source, "set", "later", "value")
+            wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
+            archiver.kill()
+            assert "add --force" in require_failure(standby, "promote", "--timeout", 5)
+
+
+def test_promotion_and_followers_wait_while_archive_is_unmounted(start_cluster, tmp_path):
+    source, standby, archive, mount = start_cluster(), start_cluster(), tmp_path / "archive", tmp_path / "mount"
+    assert "has no manifest" in require_failure(standby, "restore", mount, "--follow")
+    mount.symlink_to(archive)
+    with start_archiver(source, archive), start_follower(source, standby, mount) as follower:
+        mount.unlink()
+        wait_for_version(archive, require_success(source, "set", "later", "value")["version"])
+        assert "add --force" in require_failure(standby, "promote", "--timeout", 5)
+        with follow_until_report(standby, mount, "retrying") as late_follower:
+            mount.symlink_to(archive)
+            require_success(standby, "promote")
+            assert follower.process.wait(300) == late_follower.wait(300) == 0
+    assert read_rows(standby) == read_rows(source)
+
+
+def test_promotion_does_not_take_end_of_resumed_reload_for_end_of_archive(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(*SHORT_LOG), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        pass
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, LARGE_ROWS)
+    trim_log(source, require_success(source, "set", "gap", "value")["version"])
+    with start_archiver(source, archive):
+        with start_transfer(standby, "restore", archive, "--follow"):
+            pass
+        wait_for_version(archive, require_success(source, "set", "later", "value")["version"])
+
+    with run_until_report(standby, "waiting for the follower", "promote", "--timeout", 300) as promotion:
+        with start_transfer(standby, "restore", archive, "--follow"):
+            # After the reload, the follower blocks when it opens this manifest.
+            last_number = max(int(path.name) for path in (archive / "manifests").iterdir() if path.name.isdigit())
+            os.mkfifo(fifo := archive / "manifests" / f"{last_number + 1:016}")
+            wait_until(lambda: not standby.get_status()["imports"], "the end of the reload", timeout=300)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                promotion.wait(3)
+        fifo.unlink()
+        with BackgroundCommand(standby, "restore", archive, "--follow"):
+            assert promotion.wait(300) == 0
+    assert read_rows(standby, b"later", b"later0") == [(b"later", b"value")]
+
+
+def test_first_load_outlasts_outage_of_archive_and_second_follower(start_cluster, tmp_path):
+    source, standby, archive, mount = start_cluster(), start_cluster(), tmp_path / "archive", tmp_path / "mount"
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, LARGE_ROWS)
+    mount.symlink_to(archive)
+    with start_archiver(source, archive):
+        with start_transfer(standby, "restore", mount, "--follow") as follower:
+            mount.unlink()
+            assert any("retrying" in line for line in follower.stderr)
+        with start_transfer(standby, "restore", archive, "--follow") as slow_follower:
+            slow_follower.send_signal(signal.SIGSTOP)
+            with start_follower(source, standby, archive):
+                slow_follower.send_signal(signal.SIGCONT)
+            wait_until_replayed(source, standby)
+            require_success(standby, "promote")
+            assert slow_follower.wait(300) == 0
+    assert read_rows(standby) == read_rows(source)
+
+
+def test_feed_yields_no_replayed_commit(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        with tillerkv.connect(standby.addresses) as db:
+            version = db.snapshot(allow_stale=True).version
+            wait_until_replayed(source, standby)
+            with pytest.raises(tillerkv.RequestTimeoutError):
+                next(db.read_changes(b"", b"\xff", after_version=version, timeout=2))
+            require_success(standby, "promote")
+            version_after_promotion = db.snapshot().version
+            later_version = require_success(standby, "set", "later", "value")["version"]
+            assert next(db.read_changes(b"", b"\xff", after_version=version_after_promotion)).version == later_version
+            with pytest.raises(tillerkv.TransactionTooOldError):
+                next(db.read_changes(b"", b"\xff", after_version=version))

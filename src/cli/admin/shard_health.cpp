@@ -92,7 +92,7 @@ void add_range_problems(const ClusterState& state, std::vector<Problem>& problem
     if (range.end > kSystemKeyBegin) {
       problems.push_back({ProblemKind::unreadable_shard, "",
                           fmt::format("commits have stopped, because the lost range {} held outcomes and sessions. "
-                                      "Restore a backup into a new cluster",
+                                      "Run `tillerkv restore TARGET --lost-shards`",
                                       quote_range(range))});
     }
   }

@@ -68,6 +68,7 @@ Result<ExitCode> print_history(const HistoryArguments& arguments, bool is_json) 
   RETURN_IF_ERROR(after_version);
   Result<Version> until_version = find_cursor(reader, arguments.until_time, /*offset_ms=*/1, UINT64_MAX);
   RETURN_IF_ERROR(until_version);
+  const ArchiveReader::CommitVisitor visit_commit = std::bind_front(print_commit, is_json);
   for (Version previous_version = 0; const LogInterval& interval : summary.log_intervals) {
     if (previous_version != 0) {
       print_diagnostic(fmt::format("the archive lacks the commits of versions {} to {}", previous_version + 1,
@@ -76,7 +77,7 @@ Result<ExitCode> print_history(const HistoryArguments& arguments, bool is_json) 
     previous_version = interval.last_version;
     RETURN_IF_ERROR(reader.read_commits(range, std::max(*after_version, interval.after_version),
                                         std::min(*until_version, interval.last_version),
-                                        OutsideMutations::keys_and_values, std::bind_front(print_commit, is_json)));
+                                        OutsideMutations::keys_and_values, visit_commit, visit_commit));
   }
   print_diagnostic(fmt::format("read {} of the archive's {} bytes; its log spans versions {} to {}",
                                reader.get_fetched_bytes(), reader.get_stored_bytes(),

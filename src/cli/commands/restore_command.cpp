@@ -1,5 +1,3 @@
-#include <thread>
-
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
 #include "backup/archive_follower.h"
@@ -12,8 +10,6 @@
 
 namespace tillerkv::cli {
 namespace {
-
-constexpr Duration kArchivePollInterval = 200ms;
 
 struct RestoreArguments {
   TransferArguments transfer;
@@ -40,8 +36,8 @@ class RestoreCommand {
  public:
   // `version` is the one that the user has selected.
   RestoreCommand(const RestoreArguments& arguments, const ArchiveReader& archive, std::optional<Version> version,
-                 bool is_json)
-      : arguments_(arguments), archive_(archive), version_(version), is_json_(is_json) {}
+                 bool is_json, Instant start_time = std::chrono::steady_clock::now())
+      : arguments_(arguments), archive_(archive), version_(version), is_json_(is_json), start_time_(start_time) {}
 
   Result<void> run_verification() const {
     const ArchiveSummary summary = archive_.get_summary();
@@ -49,7 +45,8 @@ class RestoreCommand {
     RETURN_IF_ERROR(version);
     const Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(get_whole_key_space(), *version);
     RETURN_IF_ERROR(partitions);
-    const Result<RowLayout> layout = scan_partitions(create_range_reader(archive_, *version), *partitions, options_);
+    const Result<RowLayout> layout =
+        scan_partitions(create_range_reader(archive_, *version), *partitions, options_, {}, LostRanges::skip);
     RETURN_IF_ERROR(layout);
     RETURN_IF_ERROR(archive_.verify_files(options_.thread_count));
     const TransferTotals totals = layout->sum_totals();
@@ -72,10 +69,11 @@ class RestoreCommand {
   }
 
   Result<void> run_cluster_restore(const Database& database) const {
-    const Result<RestoreResult> result =
-        restore_cluster(database, archive_, {version_, arguments_.part, arguments_.follows_archive}, options_);
+    const LostRanges lost_ranges = arguments_.is_forced ? LostRanges::skip : LostRanges::fail;
+    const Result<RestoreResult> result = restore_cluster(
+        database, archive_, {.version = version_, .part = arguments_.part, .lost_user_ranges = lost_ranges}, options_);
     RETURN_IF_ERROR(result);
-    print_result(is_json_, describe_result(*result), format_result(*result));
+    print_cluster_result(*result);
     return {};
   }
 
@@ -125,45 +123,12 @@ class RestoreCommand {
     return {};
   }
 
-  Result<void> run_follower(const Database& database) const {
-    if (!archive_.get_summary().is_continuous) {
-      return make_error(ErrorCode::invalid_argument, "--follow needs a continuous archive, and {} is a one-time backup",
-                        arguments_.location);
-    }
-    const client::RawClient client(database, options_.request_timeout);
-    Result<RestoreState> state = read_restore_state(client);
-    if (state && !state->is_complete) {
-      RETURN_IF_ERROR(wait_for_first_copy());
-      RETURN_IF_ERROR(run_cluster_restore(database));
-      state = read_restore_state(client);
-    }
-    RETURN_IF_ERROR(state);
-    // The last part follows the archive.
-    if (!state->is_complete) return {};
-    const Result<proto::StandbyCursor> cursor = follow_archive(database, archive_, options_);
-    RETURN_IF_ERROR(cursor);
-    if (!state->is_standby) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          "the cluster is not a standby cluster: it was promoted or restored at version {} of the archive",
-          cursor->version());
-    }
-    print_result(is_json_, {{"backup_version", cursor->version()}, {"is_promoted", true}},
-                 fmt::format("the cluster was promoted at version {} of the archive", cursor->version()));
-    return {};
+  void print_cluster_result(const RestoreResult& result) const {
+    print_result(is_json_, describe_result(result), format_result(result));
   }
 
  private:
   Result<Version> select_version() const { return version_ ? *version_ : find_newest_version(archive_.get_summary()); }
-
-  Result<void> wait_for_first_copy() const {
-    for (WaitReporter reporter; archive_.get_summary().intervals.empty();) {
-      reporter.report_problems({"the archive's first copy of the rows is incomplete"});
-      std::this_thread::sleep_for(kArchivePollInterval);
-      RETURN_IF_ERROR(archive_.refresh_summary());
-    }
-    return {};
-  }
 
   Json describe_result(const RestoreResult& result) const {
     Json json = describe_transfer(archive_, result.backup_version, result.totals, start_time_);
@@ -182,9 +147,26 @@ class RestoreCommand {
   const ArchiveReader& archive_;
   std::optional<Version> version_;
   bool is_json_;
+  Instant start_time_;
   TransferOptions options_ = get_transfer_options(arguments_.transfer);
-  Instant start_time_ = std::chrono::steady_clock::now();
 };
+
+Result<ExitCode> run_follower(const RestoreArguments& arguments, bool is_json) {
+  const Result<Database> database = connect_client(arguments.transfer.client);
+  RETURN_IF_ERROR(database);
+  const auto report_load = [&, start_time = std::chrono::steady_clock::now()](const ArchiveReader& archive,
+                                                                              const RestoreResult& result) {
+    RestoreCommand(arguments, archive, std::nullopt, is_json, start_time).print_cluster_result(result);
+  };
+  const Result<std::optional<proto::StandbyCursor>> cursor = follow_archive(
+      *database, {arguments.location, arguments.part, report_load}, get_transfer_options(arguments.transfer));
+  RETURN_IF_ERROR(cursor);
+  if (*cursor) {
+    print_result(is_json, {{"backup_version", (*cursor)->version()}, {"is_promoted", true}},
+                 fmt::format("the cluster was promoted at version {} of the archive", (*cursor)->version()));
+  }
+  return ExitCode::success;
+}
 
 Result<ExitCode> abort_restore(const RestoreArguments& arguments, bool is_json) {
   if (arguments.restores_lost_shards) {
@@ -196,10 +178,11 @@ Result<ExitCode> abort_restore(const RestoreArguments& arguments, bool is_json) 
 
 Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
   const bool has_prefix = arguments.prefix_option->count() > 0;
-  if ((arguments.is_forced || arguments.is_confirmed) && !has_prefix && !arguments.restores_lost_shards) {
-    return make_error(ErrorCode::invalid_argument, "--force and --yes require --prefix or --lost-shards");
+  if (arguments.is_confirmed && !has_prefix && !arguments.restores_lost_shards) {
+    return make_error(ErrorCode::invalid_argument, "--yes requires --prefix or --lost-shards");
   }
   if (arguments.is_abort) return abort_restore(arguments, is_json);
+  if (arguments.follows_archive) return run_follower(arguments, is_json);
   const Result<std::unique_ptr<ArchiveReader>> archive = ArchiveReader::open_archive(arguments.location);
   RETURN_IF_ERROR(archive);
   std::optional<Version> version = arguments.version;
@@ -219,7 +202,6 @@ Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
   RETURN_IF_ERROR(database);
   RETURN_IF_ERROR(has_prefix                       ? command.run_prefix_restore(*database)
                   : arguments.restores_lost_shards ? command.run_lost_shard_restore(*database)
-                  : arguments.follows_archive      ? command.run_follower(*database)
                                                    : command.run_cluster_restore(*database));
   return ExitCode::success;
 }
@@ -252,16 +234,18 @@ void add_restore_command(CLI::App& app) {
           .add_flag("--follow", arguments->follows_archive, "Keep a standby cluster current until `tillerkv promote`")
           ->excludes(prefix, lost_shards, version, time);
   command.add_flag("--yes", arguments->is_confirmed, "Confirm the changes of --prefix without a prompt");
-  command.add_flag(
-      "--force", arguments->is_forced,
-      "Restore --prefix although that can undo half of a trade, or --lost-shards although commits are missing");
+  CLI::Option* force = command
+                           .add_flag("--force", arguments->is_forced,
+                                     "Restore although the backup lacks a lost range, --prefix can undo half of a "
+                                     "trade, or --lost-shards lacks commits")
+                           ->excludes(follow);
   CLI::Option* abort = command.add_flag("--abort", arguments->is_abort,
                                         "Delete the staged files of an interrupted restore, and free its prefix");
   add_part_option(command, arguments->part.index, arguments->part.count,
                   "Restore from N machines, each with the whole backup")
       ->excludes(prefix, lost_shards);
   command.add_flag("--verify-only", arguments->is_verification, "Check every file, and contact no cluster")
-      ->excludes(prefix, lost_shards, follow, abort);
+      ->excludes(prefix, lost_shards, follow, abort, force);
   set_action(command, [arguments](bool is_json) { return run_restore(*arguments, is_json); });
 }
 

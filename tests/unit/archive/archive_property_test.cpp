@@ -139,7 +139,7 @@ class ArchivePropertyTest : public testing::TestWithParam<int>, protected Archiv
       return Result<void>();
     };
     ASSERT_EQ(describe_result(reader.read_commits(range, interval.after_version, until_version,
-                                                  OutsideMutations::keys_and_values, add_commit)),
+                                                  OutsideMutations::keys_and_values, add_commit, add_commit)),
               "ok");
     ASSERT_EQ(actual, expected);
   }

@@ -1,0 +1,69 @@
+#include "backup/row_import.h"
+#include "tests/unit/archive/archive_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::HasSubstr;
+
+class LostPartitionsTest : public testing::Test, protected ArchiveFixture {
+ protected:
+  void SetUp() override { ASSERT_TRUE(start_archive()); }
+
+  // Returns the version of an import into range_, which the cluster loses before its copy if `is_lost`.
+  Version archive_import(bool is_lost) {
+    import_rows(range_, {{"b", "imported"}});
+    EXPECT_TRUE(flush_log());
+    if (!is_lost) {
+      EXPECT_TRUE(copy_range(range_, version));
+      return version;
+    }
+    proto::BackupFile file;
+    file.set_begin(range_.begin);
+    file.set_end(range_.end);
+    file.set_version(version);
+    file.set_is_lost(true);
+    EXPECT_TRUE(writer->add_row_file(file, ""));
+    EXPECT_TRUE(writer->publish_row_files());
+    return version;
+  }
+
+  void archive_commits(int commit_count) {
+    for (int index = 0; index < commit_count; ++index) set_row("z", "value");
+    ASSERT_TRUE(flush_log());
+  }
+
+  const KeyRange range_{"b", "c"};
+};
+
+TEST_F(LostPartitionsTest, ReadOfLostRangeFails) {
+  archive_commits(1);
+  archive_import(/*is_lost=*/true);
+  EXPECT_THAT(describe_result(restore_rows(*open_reader(), version)), HasSubstr("range_lost"));
+  EXPECT_EQ(restore_rows(*open_reader(), version, {"c", "\xff"}).value(), (ModelRows{{"z", "value"}}));
+}
+
+TEST_F(LostPartitionsTest, ReadOfImportFailsWithoutItsVisitor) {
+  archive_import(/*is_lost=*/false);
+  const auto visit_commit = [](const ArchivedCommit& /*commit*/) { return Result<void>(); };
+  EXPECT_THAT(describe_result(open_reader()->read_commits(range_, 1, version, OutsideMutations::none, visit_commit)),
+              HasSubstr("is an import"));
+}
+
+TEST_F(LostPartitionsTest, FindsNewestIntactVersionAfterTwoLosses) {
+  archive_commits(3);
+  archive_import(/*is_lost=*/true);
+  archive_commits(50);
+  archive_import(/*is_lost=*/false);
+  archive_commits(1);
+  const Version lost_version = archive_import(/*is_lost=*/true);
+  archive_commits(3);
+  const std::unique_ptr<ArchiveReader> reader = open_reader();
+  EXPECT_EQ(find_intact_version(*reader, range_).value(), lost_version - 1);
+  EXPECT_EQ(find_intact_version(*reader, {"c", "d"}).value(), version);
+  EXPECT_THAT(describe_result(list_intact_partitions(*reader, get_whole_key_space(), version)),
+              HasSubstr(fmt::format("the newest intact version is {}", lost_version - 1)));
+}
+
+}  // namespace
+}  // namespace tillerkv
