@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "import/version_advance.h"
+
 namespace tillerkv {
 namespace {
 
@@ -32,7 +34,7 @@ Result<ImportResult> complete_part(PartImporter& importer, Result<PartImporter::
     RETURN_IF_ERROR(status);
   }
   const std::uint64_t row_count = status->staged_totals.value_or(RowTotals()).row_count;
-  if (!status->are_all_parts_staged) return ImportResult{row_count};
+  if (status->version != 0 || !status->are_all_parts_staged) return ImportResult{row_count, status->version};
   Result<Version> version = importer.publish_job(options.report_progress).wait();
   if (!version && version.error().code == ErrorCode::range_lost) {
     options.report_progress(version.error().message + "; sending the missing files of this part");
@@ -71,6 +73,9 @@ std::string derive_job_name(std::string_view command, const KeyRange& range) {
 
 Result<ImportResult> import_part(const Database& database, const ImportPlan& plan, const ImportSource& source,
                                  const TransferOptions& options) {
+  if (plan.source_version != 0) {
+    RETURN_IF_ERROR(advance_version({database, options.request_timeout}, plan.source_version));
+  }
   PartImporter importer(database, plan, options.request_timeout);
   Result<ImportResult> result = run_importer(importer, source, options);
   std::ignore = importer.close_importer().wait();

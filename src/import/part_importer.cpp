@@ -55,6 +55,13 @@ std::vector<std::string> list_servers(const proto::ImportReply& state, std::stri
   return {shard->servers().begin(), shard->servers().end()};
 }
 
+std::optional<proto::PublishedPart> find_published_part(const proto::ImportReply& state, std::uint64_t digest) {
+  for (const proto::ImportPart& part : state.job().parts()) {
+    if (compute_part_digest(state.job(), part) == digest) return describe_published_part(state.job(), part);
+  }
+  return state.has_published_part() ? std::optional(state.published_part()) : std::nullopt;
+}
+
 }  // namespace
 
 PartImporter::PartImporter(const Database& database, ImportPlan plan, Duration timeout)
@@ -75,6 +82,10 @@ Future<PartImporter::Status> PartImporter::reserve_and_place() {
   Result<void> reserved = co_await reserve_range();
   while (!reserved && reserved.error().code == ErrorCode::conflict) reserved = co_await reserve_range();
   CO_RETURN_IF_ERROR(reserved);
+  if (published_part_) {
+    co_return Status{published_part_->job_id(), RowTotals{published_part_->row_count()}, /*are_all_parts_staged=*/true,
+                     published_part_->version()};
+  }
   const proto::ImportJob job = client_.get_state()->job();
   if (get_job_range(job) != plan_.range || job.part_count() != plan_.part_count ||
       job.replaces_rows() != plan_.replaces_rows) {
@@ -96,15 +107,29 @@ Future<PartImporter::Status> PartImporter::reserve_and_place() {
 }
 
 Future<void> PartImporter::reserve_range() {
-  CO_RETURN_IF_ERROR(co_await client_.send_step(Request::QUERY));
+  Request query;
+  query.mutable_part()->set_index(plan_.part_index);
+  query.mutable_part()->set_fingerprint(plan_.fingerprint);
+  const std::uint64_t digest = compute_part_digest(describe_job(plan_), query.part());
+  CO_RETURN_IF_ERROR(co_await client_.send_step(Request::QUERY, std::move(query)));
   const std::shared_ptr<const proto::ImportReply> state = client_.get_state();
   if (state->has_job() && is_job_active(state->job())) co_return {};
-  // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
-  if (Result<void> emptiness = plan_.replaces_rows ? Result<void>() : co_await check_range_is_empty(); !emptiness) {
-    const proto::ImportPart* part = find_part(state->job(), plan_.part_index);
-    const bool is_published =
-        part && part->fingerprint() == plan_.fingerprint && get_job_range(state->job()) == plan_.range;
-    co_return is_published&& emptiness.error().code == ErrorCode::invalid_argument ? Result<void>() : emptiness;
+  if (!plan_.replaces_rows) {
+    const std::optional<proto::PublishedPart> published = find_published_part(*state, digest);
+    // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
+    const Result<void> emptiness = co_await check_range_is_empty();
+    if (published && !emptiness && emptiness.error().code == ErrorCode::invalid_argument) {
+      published_part_ = published;
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(emptiness);
+    // The repetition of an interrupted command cannot be told from a deliberate second import.
+    if (published && published->row_count() > 0) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "import job {} published this input at version {}, and its rows have been deleted since; "
+                           "nothing was changed. To import it a second time, pass another --job",
+                           quote_key(plan_.job_name), published->version());
+    }
   }
   Request request;
   request.set_last_job_id(state->last_job_id());

@@ -23,6 +23,7 @@ struct ImportPlan {
   std::vector<std::string> sample_keys;
   std::uint64_t sampled_bytes = 0;                         // 0 only if there is no row.
   std::optional<proto::CursorCondition> cursor_condition;  // Of every step, in a standby cluster.
+  Version source_version = 0;  // At which another cluster had the rows. See advance_version.
 };
 
 // The steps of one part of an import. They are callable from any thread, and read no file and no clock of their own.
@@ -69,7 +70,8 @@ class PartImporter {
   ImportPlan plan_;
   JobClient client_;
   SlowServerDetector slow_server_detector_;
-  std::vector<std::string> shard_ends_;  // Constant after begin_part.
+  std::vector<std::string> shard_ends_;                 // Constant after begin_part.
+  std::optional<proto::PublishedPart> published_part_;  // If begin_part has found the input published.
   std::size_t file_count_ = 0;
 };
 

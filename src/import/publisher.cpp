@@ -1,5 +1,7 @@
 #include "import/publisher.h"
 
+#include <set>
+
 namespace tillerkv {
 namespace {
 
@@ -8,8 +10,9 @@ constexpr Duration kMaxPollInterval = 1s;
 
 struct ShardProgress {
   std::vector<RowTotals> server_totals;
-  RowTotals totals;  // The highest of them. Each server holds a subset of the shard's rows.
+  RowTotals totals;  // Of the rows that any of them holds.
   bool is_ready = false;
+  int sealed_server_count = 0;
 };
 
 std::shared_ptr<proto::Message> create_request(proto::StagingRequest::Kind kind, const proto::ImportShard& shard) {
@@ -38,12 +41,39 @@ Future<void> count_rows(JobClient& client, const proto::ImportShard& shard, Shar
   co_return {};
 }
 
+// Each server may have missed other files, if they were absent in turn.
+Future<void> count_distinct_files(JobClient& client, const proto::ImportShard& shard, ShardProgress& progress) {
+  std::set<std::string> file_names;
+  for (const std::string& name : shard.servers()) {
+    const auto message = create_request(proto::StagingRequest::COUNT, shard);
+    message->mutable_staging_request()->set_needs_file_names(true);
+    auto reply = co_await send_in_slot(client, name, message);
+    CO_RETURN_IF_ERROR(reply);
+    file_names.insert(reply->file_names().begin(), reply->file_names().end());
+  }
+  RowTotals totals;
+  for (const std::string& name : file_names) totals += StagedName::parse_name(name).value_or(StagedName()).totals;
+  progress.totals = std::max(progress.totals, totals);
+  co_return {};
+}
+
+// Makes the other servers send their files to the first.
+Future<void> gather_files(JobClient& client, const proto::ImportShard& shard) {
+  for (int index = 1; index < shard.servers_size(); ++index) {
+    const auto message = create_request(proto::StagingRequest::COUNT, shard);
+    message->mutable_staging_request()->add_relay_servers(shard.servers(0));
+    CO_RETURN_IF_ERROR(co_await send_in_slot(client, shard.servers(index), message));
+  }
+  co_return {};
+}
+
 // The first server with all rows sends them to those that have joined the shard during the import, or lost their disk.
 Future<void> seal_shard(JobClient& client, const proto::ImportShard& shard, ShardProgress& progress) {
   std::vector<std::string> incomplete_names;
   for (int index = 0; index < shard.servers_size(); ++index) {
     if (progress.server_totals[index] != progress.totals) incomplete_names.push_back(shard.servers(index));
   }
+  if (std::ssize(incomplete_names) == shard.servers_size()) co_return co_await gather_files(client, shard);
   progress.is_ready = incomplete_names.empty() && !shard.is_moving();
   for (int index = 0; index < shard.servers_size(); ++index) {
     if (progress.server_totals[index] != progress.totals) continue;
@@ -54,6 +84,7 @@ Future<void> seal_shard(JobClient& client, const proto::ImportShard& shard, Shar
     auto reply = co_await send_in_slot(client, shard.servers(index), message);
     CO_RETURN_IF_ERROR(reply);
     progress.is_ready &= reply->is_complete();
+    progress.sealed_server_count += reply->is_complete();
   }
   co_return {};
 }
@@ -69,14 +100,21 @@ Future<void> run_for_shards(ShardStep step, JobClient& client, const proto::Impo
   return wait_for_all(std::move(futures));
 }
 
-// Fails with `conflict` while the servers are working.
-Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::ImportReply> state) {
-  std::vector<ShardProgress> shards(state->shards_size());
-  CO_RETURN_IF_ERROR(co_await run_for_shards(count_rows, client, *state, shards));
-  std::vector<RowTotals> shard_totals;
+RowTotals sum_shard_totals(std::span<const ShardProgress> shards) {
   RowTotals totals;
-  for (const ShardProgress& shard : shards) totals += shard_totals.emplace_back(shard.totals);
-  if (const RowTotals expected = sum_part_totals(state->job()); totals != expected) {
+  for (const ShardProgress& shard : shards) totals += shard.totals;
+  return totals;
+}
+
+// Fails with `conflict` while the servers are working. `shards` has a new element for each shard of `state`.
+Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::ImportReply> state,
+                             std::vector<ShardProgress>& shards) {
+  const RowTotals expected = sum_part_totals(state->job());
+  CO_RETURN_IF_ERROR(co_await run_for_shards(count_rows, client, *state, shards));
+  if (sum_shard_totals(shards) != expected) {
+    CO_RETURN_IF_ERROR(co_await run_for_shards(count_distinct_files, client, *state, shards));
+  }
+  if (const RowTotals totals = sum_shard_totals(shards); totals != expected) {
     co_return make_error(ErrorCode::range_lost, "the table servers hold {} of the {} staged rows", totals.row_count,
                          expected.row_count);
   }
@@ -85,6 +123,8 @@ Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::Imp
     co_return make_error(ErrorCode::conflict, "{} of {} shards are merging or copying their files, or moving", count,
                          shards.size());
   }
+  std::vector<RowTotals> shard_totals;
+  std::ranges::transform(shards, std::back_inserter(shard_totals), &ShardProgress::totals);
   proto::ImportRequest request;
   request.set_layout_hash(state->layout_hash());
   request.set_shard_totals(encode_shard_totals(shard_totals));
@@ -95,16 +135,25 @@ Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::Imp
 
 Future<Version> publish_staged_job(JobClient& client, std::function<void(std::string_view)> report_wait) {
   CO_RETURN_IF_ERROR(co_await client.send_step(proto::ImportRequest::QUERY));
-  Instant deadline = client.compute_deadline();
+  // Runs from the first error after the last progress. The servers restart work that has failed, so their being busy
+  // is no progress.
+  std::optional<Instant> deadline;
+  int max_sealed_count = 0;
   for (Duration delay = kMinPollInterval;; delay = std::min(delay * 5 / 4, kMaxPollInterval)) {
     CO_RETURN_IF_ERROR(client.check_job());
     const std::shared_ptr<const proto::ImportReply> state = client.get_state();
     if (!is_job_active(state->job())) co_return state->job().version();
-    Result<void> result = co_await try_publish_job(client, state);
+    std::vector<ShardProgress> shards(state->shards_size());
+    Result<void> result = co_await try_publish_job(client, state, shards);
     if (result) continue;
-    if (result.error().code == ErrorCode::conflict) deadline = client.compute_deadline();
+    int sealed_count = 0;
+    for (const ShardProgress& shard : shards) sealed_count += shard.sealed_server_count;
+    if (sealed_count > max_sealed_count) deadline.reset();
+    max_sealed_count = std::max(max_sealed_count, sealed_count);
+    const bool is_working = result.error().code == ErrorCode::conflict;
+    if (!is_working && !deadline) deadline = client.compute_deadline();
     if (delay == kMaxPollInterval) report_wait("waiting to publish: " + result.error().message);
-    CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), deadline, delay));
+    CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), is_working ? Instant::max() : *deadline, delay));
     CO_RETURN_IF_ERROR(co_await client.send_step(proto::ImportRequest::QUERY));
     // The servers also remove their files when the job ends.
     if (result.error().code == ErrorCode::range_lost && client.get_state()->layout_hash() == state->layout_hash()) {

@@ -2,6 +2,9 @@
 
 #include <unordered_map>
 
+#include "protocol/cluster_version.h"
+#include "protocol/import_jobs.h"
+
 namespace tillerkv {
 namespace {
 
@@ -57,6 +60,35 @@ bool apply_edits(List<Element>& base, const Edits& edits, List<Element>& inserte
   return true;
 }
 
+void compute_import_edits(const proto::Topology& base, proto::TopologyDifference& difference) {
+  proto::Topology& changes = *difference.mutable_changes();
+  compute_edits(base.published_parts(), *changes.mutable_published_parts(), *difference.mutable_published_part_edits());
+  compute_edits(base.imports(), *changes.mutable_imports(), *difference.mutable_import_edits());
+  for (proto::ImportJob& job : *changes.mutable_imports()) {
+    const proto::ImportJob* base_job = find_job(base, job.id());
+    // The record of a publication holds its whole job.
+    if (!base_job || !is_job_active(job)) continue;
+    proto::TopologyDifference::PartEdits& part_edits = *difference.add_part_edits();
+    part_edits.set_job_id(job.id());
+    compute_edits(base_job->parts(), *job.mutable_parts(), *part_edits.mutable_edits());
+  }
+}
+
+// Returns false as apply_edits does.
+bool apply_import_edits(proto::Topology& base, const proto::TopologyDifference& difference, proto::Topology& next) {
+  for (const proto::TopologyDifference::PartEdits& part_edits : difference.part_edits()) {
+    const auto base_job = std::ranges::find(*base.mutable_imports(), part_edits.job_id(), &proto::ImportJob::id);
+    const auto job = std::ranges::find(*next.mutable_imports(), part_edits.job_id(), &proto::ImportJob::id);
+    if (base_job == base.mutable_imports()->end() || job == next.mutable_imports()->end() ||
+        !apply_edits(*base_job->mutable_parts(), part_edits.edits(), *job->mutable_parts())) {
+      return false;
+    }
+  }
+  return apply_edits(*base.mutable_imports(), difference.import_edits(), *next.mutable_imports()) &&
+         apply_edits(*base.mutable_published_parts(), difference.published_part_edits(),
+                     *next.mutable_published_parts());
+}
+
 }  // namespace
 
 proto::TopologyDifference compute_difference(const proto::Topology& base, const proto::Topology& next) {
@@ -67,6 +99,7 @@ proto::TopologyDifference compute_difference(const proto::Topology& base, const 
   compute_edits(base.servers(), *changes.mutable_servers(), *difference.mutable_server_edits());
   compute_edits(base.retired_names(), *changes.mutable_retired_names(), *difference.mutable_retired_name_edits());
   compute_edits(base.node_addresses(), *changes.mutable_node_addresses(), *difference.mutable_node_address_edits());
+  if (get_cluster_version(next) >= kClusterVersion4) compute_import_edits(base, difference);
   return difference;
 }
 
@@ -77,7 +110,8 @@ Result<void> apply_difference_in_place(proto::Topology& topology, const proto::T
       !apply_edits(*topology.mutable_servers(), difference.server_edits(), *next.mutable_servers()) ||
       !apply_edits(*topology.mutable_retired_names(), difference.retired_name_edits(), *next.mutable_retired_names()) ||
       !apply_edits(*topology.mutable_node_addresses(), difference.node_address_edits(),
-                   *next.mutable_node_addresses())) {
+                   *next.mutable_node_addresses()) ||
+      (get_cluster_version(next) >= kClusterVersion4 && !apply_import_edits(topology, difference, next))) {
     return make_error(ErrorCode::corruption, "the difference from topology {} to {} does not fit topology {}",
                       difference.base_index(), next.index(), topology.index());
   }

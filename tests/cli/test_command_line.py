@@ -62,7 +62,8 @@ def test_data_commands_preserve_arbitrary_bytes(local_cluster):
     rows = run_command("scan", "--prefix", r"p\xff", "--reverse").stdout.decode().splitlines()
     assert [row.split("\t") for row in rows] == [[r"p\xff\x00\\", r"a\x09b"], [r"p\xff", r"a\x09b"]]
     assert run_command("clear", "a", "--end", "q").returncode == 0
-    assert json.loads(run_command("scan", "--json").stdout) == {"key": "q", "value": r"a\x09b"}
+    row = json.loads(run_command("scan", "--json").stdout)
+    assert row.pop("snapshot_version") > 1 and row == {"key": "q", "value": r"a\x09b"}
     assert run_command("get", "large").returncode == 1
 
 

@@ -33,10 +33,10 @@ void check_rows(FuzzedDataProvider& input) {
     const std::string bytes = input.ConsumeRandomLengthString();
     text += input.ConsumeBool() ? bytes : fmt::format("{{\"key\":\"{0}\",\"value\":\"{0}\"}}\n", bytes);
   }
-  const Result<std::string> rows = cli::parse_sorted_run({{.text = text}}, get_job_range(job));
-  if (!rows || rows->empty()) return;
-  request.set_file_name(StagedName{.totals = compute_totals(*rows)}.format_name());
-  request.set_rows(*rows);
+  const Result<cli::ParsedRun> run = cli::parse_sorted_run({{.text = text}}, get_job_range(job));
+  if (!run || run->rows.empty()) return;
+  request.set_file_name(StagedName{.totals = compute_totals(run->rows)}.format_name());
+  request.set_rows(run->rows);
   CHECK(validate_staged_rows(request, topology, job, "table0").has_value());
 }
 

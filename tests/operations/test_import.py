@@ -122,6 +122,8 @@ BAD_LINES = {
     "has an escape": b'{"key": "bad/\\\\q", "value": ""}',
     "duplicate key": b'{"key": "bad/1", "value": ""}',
     "1048576": b'{"key": "bad/2", "value": "%s"}' % (b"x" * (1 + (1 << 20))),
+    "snapshot_version": b'{"key": "bad/2", "value": "", "snapshot_version": 1e30}',
+    "lone surrogate": json.dumps({"key": "bad/2", "value": b"\x80".decode(errors="surrogateescape")}).encode(),
     "the line exceeds": b"x" * (10 << 20),
     "UTF-16": '{"key": "bad/2", "value": ""}'.encode("utf-16"),
 }
@@ -137,10 +139,64 @@ def test_bad_line_is_named_and_reserves_nothing(cluster, tmp_path, cause):
     require_success(cluster, "clear", "bad/1")
 
 
-def test_truncated_gzip_file_is_refused(cluster, tmp_path):
+SECOND_LINE = b'{"key": "bad/2", "value": ""}\n'
+GZIP_DAMAGE = {
+    "cut in trailer": lambda member: member[:-4],
+    "cut before trailer": lambda member: member[:-8],
+    "cut after first byte of next member": lambda member: member + b"\x1f",
+    "damaged magic of next member": lambda member: member + b"\x1e" + gzip.compress(SECOND_LINE)[1:],
+    "zeroed next member": lambda member: member + bytes(4096),
+    "appended plain line": lambda member: member + SECOND_LINE,
+}
+
+
+@pytest.mark.parametrize("text_bytes", [30, 1 << 20])
+@pytest.mark.parametrize("damage", GZIP_DAMAGE)
+def test_damaged_gzip_file_is_refused(cluster, tmp_path, damage, text_bytes):
     path = tmp_path / "rows.gz"
-    path.write_bytes(gzip.compress(b'{"key": "bad/1", "value": ""}\n')[:-4])
+    path.write_bytes(GZIP_DAMAGE[damage](gzip.compress(b'{"key": "bad/1", "value": ""}'.ljust(text_bytes, b"\n"))))
     assert "damaged gzip file" in require_failure(cluster, "import", "--prefix", "bad/", path)
+    assert read_prefix(cluster, b"bad/") == []
+
+
+@pytest.mark.parametrize("later_job_count", [0, 40])
+def test_repetition_changes_nothing_after_rows_are_consumed(cluster, tmp_path, later_job_count):
+    prefix = f"gifts-{later_job_count}/"
+    rows = generate_rows(prefix.encode(), 2, 10)
+    command = ["import", "--prefix", prefix, write_file(tmp_path / "gifts", rows)]
+    version = require_success(cluster, *command)["version"]
+    for index in range(later_job_count):
+        require_success(cluster, "import", "--prefix", "later/", "--job", index, write_file(tmp_path / "empty", []))
+
+    require_success(cluster, "clear", rows[0][0].decode())
+    assert require_success(cluster, *command)["version"] == version
+    require_success(cluster, "clear", rows[1][0].decode())
+    assert f"published this input at version {version}" in require_failure(cluster, *command)
+    assert read_prefix(cluster, prefix.encode()) == []
+
+    assert require_success(cluster, *command, "--job", f"second-{later_job_count}")["version"] > version
+    assert read_prefix(cluster, prefix.encode()) == sorted(rows)
+
+
+@pytest.mark.parametrize("is_from_backup", [False, True])
+def test_appended_rows_follow_those_of_another_cluster(start_cluster, tmp_path, is_from_backup):
+    def append_rows(cluster, values):
+        with tillerkv.connect(cluster.addresses) as db:
+            for value in values:
+                db.run(lambda transaction: transaction.append_row(b"mail/", value))
+
+    source, target = start_cluster(), start_cluster()
+    values = [b"%03d" % index for index in range(200)]
+    append_rows(source, values[:100])
+    require_success(source, "backup", tmp_path / "backup")
+    scan = source.build_command("scan", "--prefix", "mail/", *(["--backup", tmp_path / "backup"] * is_from_backup))
+    (tmp_path / "mail").write_bytes(subprocess.check_output(scan))
+
+    require_success(target, "import", "--prefix", "mail/", tmp_path / "mail")
+    kill_leader(target)
+    append_rows(target, values[100:])
+
+    assert [value for _, value in read_prefix(target, b"mail/")] == values
 
 
 def test_last_part_publishes_unless_a_key_repeats(cluster, tmp_path):

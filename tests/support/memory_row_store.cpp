@@ -301,6 +301,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
  private:
   Result<void> write_file(std::string_view name, std::string_view rows) override {
     RETURN_IF_ERROR(describe_staged_rows(name, rows));
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::write_staged_file));
     RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
     const std::lock_guard lock(mutex_);
     durable_state_.staged_files[std::string(name)] = rows;
@@ -315,6 +316,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
   }
 
   Result<std::vector<StagedFile>> list_files() override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::list_staged_files));
     const std::lock_guard lock(mutex_);
     std::vector<StagedFile> files;
     files.reserve(durable_state_.staged_files.size());

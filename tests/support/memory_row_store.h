@@ -33,7 +33,7 @@ struct MemoryRowState {
   std::shared_ptr<const MemoryRowState> other_state;
 };
 
-enum class RowStoreOperation { open, write, flush, raise_gc_watermark, read };
+enum class RowStoreOperation { open, write, flush, raise_gc_watermark, read, list_staged_files, write_staged_file };
 
 struct MemoryRowStoreOptions {
   // Called before each operation. An error is returned to the caller, and the operation has no effect.

@@ -32,10 +32,11 @@ struct ScanArguments {
   }
 };
 
-void print_row(const KeyValue& row, bool has_tuple_keys, bool is_json) {
+void print_row(const KeyValue& row, Version snapshot_version, bool has_tuple_keys, bool is_json) {
   const Json elements = has_tuple_keys ? format_tuple_json(row.key) : Json();
   if (is_json) {
-    Json fields = {{"key", encode_text(row.key)}, {"value", encode_text(row.value)}};
+    Json fields = {
+        {"key", encode_text(row.key)}, {"value", encode_text(row.value)}, {"snapshot_version", snapshot_version}};
     if (has_tuple_keys) fields["tuple"] = elements;
     return fmt::print("{}\n", format_json(fields));
   }
@@ -51,7 +52,7 @@ Result<ExitCode> print_rows(const ScanArguments& arguments, bool is_json, const 
     const std::uint64_t page_limit = std::min(remaining_count, kPageRowCount);
     auto rows = snapshot.get_range(range.begin, range.end, page_limit, arguments.is_reverse).wait();
     RETURN_IF_ERROR(rows);
-    for (const KeyValue& row : *rows) print_row(row, has_tuple_keys, is_json);
+    for (const KeyValue& row : *rows) print_row(row, snapshot.get_version(), has_tuple_keys, is_json);
     if (rows->size() < page_limit) break;
     remaining_count -= page_limit;
     if (arguments.is_reverse) {
@@ -88,7 +89,7 @@ Result<ExitCode> print_backup_rows(const ScanArguments& arguments, bool is_json)
   // Files are readable only in ascending order, so a reverse scan buffers a partition.
   std::deque<KeyValue> rows;
   const auto print_buffered_rows = [&] {
-    for (const KeyValue& row : rows) print_row(row, arguments.read.client.has_tuple_keys, is_json);
+    for (const KeyValue& row : rows) print_row(row, *version, arguments.read.client.has_tuple_keys, is_json);
     remaining_count -= rows.size();
     rows.clear();
   };

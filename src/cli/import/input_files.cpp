@@ -1,13 +1,12 @@
 #include "cli/import/input_files.h"
 
 #include <xxhash.h>
-#include <zlib.h>
 
-#include <atomic>
 #include <filesystem>
 #include <queue>
 
 #include "cli/import/json_lines.h"
+#include "cli/import/text_file.h"
 #include "common/bytes.h"
 
 namespace tillerkv::cli {
@@ -15,7 +14,6 @@ namespace {
 
 // Each byte of the longest value may take six in JSON.
 constexpr std::size_t kMaxLineBytes = std::size_t{8} << 20;
-constexpr unsigned kReadBytes = 1U << 20;
 // Each sorted run adds a file to every shard that it overlaps, so a large input gets longer ones.
 constexpr std::uint64_t kTargetRunCount = 256;
 constexpr std::uint64_t kMinRunTextBytes = std::uint64_t{15} << 20;
@@ -47,26 +45,25 @@ class LineReader {
   // Extends `text` to the end of the file, or by about `target_bytes` to the end of a line.
   Result<void> read_lines(std::size_t target_bytes, std::string& text) {
     const std::string& path = paths_.front();
-    if (!file_) file_.reset(gzopen(path.c_str(), "rbe"));
-    if (!file_)
-      return make_error(ErrorCode::io_error, "cannot open {}: {}", path, std::generic_category().message(errno));
+    if (!file_) {
+      Result<std::unique_ptr<TextFile>> file = TextFile::open_file(path);
+      RETURN_IF_ERROR(file);
+      file_ = std::move(*file);
+    }
     target_bytes += text.size();
     std::size_t line_offset = 0;
     while (text.size() < target_bytes) {
       const std::size_t offset = text.size();
-      const int count = gzread(file_.get(), buffer_.data(), kReadBytes);
-      int error_number = Z_OK;
-      const char* message = gzerror(file_.get(), &error_number);
-      if (error_number == Z_ERRNO) return make_error(ErrorCode::io_error, "cannot read {}", message);
-      if (error_number != Z_OK) return make_error(ErrorCode::invalid_argument, "damaged gzip file {}", message);
-      if (count == 0) {
+      const Result<std::string_view> chunk = file_->read_chunk();
+      RETURN_IF_ERROR(chunk);
+      const std::string_view bytes = *chunk;
+      if (bytes.empty()) {
         file_.reset();
         paths_ = paths_.subspan(1);
         line_number_ = 1;
         return {};
       }
-      const std::string_view bytes(buffer_.data(), count);
-      if (offset >= kReadBytes) text.reserve(target_bytes + kReadBytes);
+      if (offset >= TextFile::kChunkBytes) text.reserve(target_bytes + TextFile::kChunkBytes);
       text += bytes;
       for (std::size_t index = 0; (index = bytes.find('\n', index) + 1) != 0; ++line_number_)
         line_offset = offset + index;
@@ -83,8 +80,7 @@ class LineReader {
   std::mutex mutex_;
   std::span<const std::string> paths_;  // From the open file on.
   std::size_t run_bytes_;
-  std::unique_ptr<gzFile_s, decltype(&gzclose)> file_{nullptr, gzclose};
-  std::vector<char> buffer_ = std::vector<char>(kReadBytes);
+  std::unique_ptr<TextFile> file_;
   std::string partial_line_;
   std::uint64_t line_number_ = 1;
   std::uint64_t run_count_ = 0;
@@ -125,28 +121,38 @@ class KeySampler {
   std::priority_queue<std::pair<std::uint64_t, std::string>> sample_;
 };
 
+struct InputSummary {
+  bool operator==(const InputSummary&) const = default;
+
+  std::uint64_t fingerprint = 0;
+  Version max_snapshot_version = 0;
+};
+
 struct InputFiles {
   std::vector<std::string> paths;
   KeyRange range;
   std::size_t run_bytes = 0;
   int thread_count = 0;
 
-  // Returns the fingerprint.
-  Result<std::uint64_t> read_sorted_runs(Transfer& transfer, const SortedRunSink& sink) const {
+  Result<InputSummary> read_sorted_runs(Transfer& transfer, const SortedRunSink& sink) const {
     LineReader reader(paths, run_bytes);
-    std::atomic<std::uint64_t> fingerprint = 0;
+    std::mutex mutex;
+    InputSummary summary;
     RETURN_IF_ERROR(transfer.run_tasks(thread_count, [&](std::size_t /*index*/) -> Result<void> {
       while (true) {
         Result<LineReader::Run> run = reader.read_run();
         RETURN_IF_ERROR(run);
         if (run->blocks.empty()) return {};
-        Result<std::string> rows = parse_sorted_run(std::move(run->blocks), range);
-        RETURN_IF_ERROR(rows);
-        fingerprint += XXH3_64bits_withSeed(rows->data(), rows->size(), run->number);
-        RETURN_IF_ERROR(sink(run->number, std::move(*rows)));
+        Result<ParsedRun> parsed = parse_sorted_run(std::move(run->blocks), range);
+        RETURN_IF_ERROR(parsed);
+        const std::uint64_t hash = XXH3_64bits_withSeed(parsed->rows.data(), parsed->rows.size(), run->number);
+        RETURN_IF_ERROR(sink(run->number, std::move(parsed->rows)));
+        const std::lock_guard lock(mutex);
+        summary.fingerprint += hash;
+        summary.max_snapshot_version = std::max(summary.max_snapshot_version, parsed->max_snapshot_version);
       }
     }));
-    return fingerprint.load();
+    return summary;
   }
 };
 
@@ -170,16 +176,16 @@ Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, con
   unlimited_options.max_bytes_per_second = 0;
   Transfer check(unlimited_options, "checked", /*expected_bytes=*/0);
   KeySampler sampler(plan);
-  Result<std::uint64_t> fingerprint =
-      files.read_sorted_runs(check, [&](std::uint64_t /*number*/, const std::string& rows) {
-        return check.add_progress({sampler.add_sorted_run(rows), rows.size()});
-      });
-  RETURN_IF_ERROR(fingerprint);
+  Result<InputSummary> summary = files.read_sorted_runs(check, [&](std::uint64_t /*number*/, const std::string& rows) {
+    return check.add_progress({sampler.add_sorted_run(rows), rows.size()});
+  });
+  RETURN_IF_ERROR(summary);
   sampler.finish_sample();
-  plan.fingerprint = *fingerprint;
+  plan.fingerprint = summary->fingerprint;
+  plan.source_version = summary->max_snapshot_version;
   return ImportSource{plan.sampled_bytes,
-                      [files, expected = *fingerprint](Transfer& transfer, const SortedRunSink& sink) -> Result<void> {
-                        Result<std::uint64_t> actual = files.read_sorted_runs(transfer, sink);
+                      [files, expected = *summary](Transfer& transfer, const SortedRunSink& sink) -> Result<void> {
+                        Result<InputSummary> actual = files.read_sorted_runs(transfer, sink);
                         RETURN_IF_ERROR(actual);
                         if (*actual != expected)
                           return make_error(ErrorCode::invalid_argument, "an input file has changed during the import");

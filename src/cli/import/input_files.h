@@ -4,8 +4,8 @@
 
 namespace tillerkv::cli {
 
-// Checks every line of the files at `paths`, which may be compressed with gzip, and sets the fingerprint, the keys and
-// the sample of `plan`. Returns a source that reads the files again.
+// Checks every line of the files at `paths`, which may be compressed with gzip, and sets the fingerprint, the keys, the
+// sample and the source version of `plan`. Returns a source that reads the files again.
 Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, const TransferOptions& options,
                                       ImportPlan& plan);
 

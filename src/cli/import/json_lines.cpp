@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
 
 #include "cli/support/text.h"
 #include "protocol/rows.h"
@@ -23,7 +24,7 @@ struct RowReference {
   std::uint32_t line_index = 0;
 };
 
-// Finds the fields "key" and "value" of one JSON object, and ignores all others.
+// Finds the fields "key", "value" and "snapshot_version" of one JSON object, and ignores all others.
 class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowParser> {
  public:
   Result<void> parse_line(std::string_view line) {
@@ -32,7 +33,7 @@ class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowPars
       return make_error(ErrorCode::invalid_argument,
                         "the line has a zero byte; the file must be UTF-8, not UTF-16 or binary");
     }
-    key_ = value_ = {};
+    key_ = value_ = snapshot_version_ = {};
     open_field_ = nullptr;
     depth_ = 0;
     rapidjson::InsituStringStream stream(buffer_.assign(line).append(kMaxUtf8SequenceBytes, '\0').data());
@@ -44,11 +45,24 @@ class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowPars
 
   Result<std::string> decode_key() const { return decode_field("key", key_); }
   Result<std::string> decode_value() const { return decode_field("value", value_); }
+  // Returns 0 if the line has none.
+  Result<Version> decode_snapshot_version() const {
+    Version version = 0;
+    if (snapshot_version_.count == 0) return version;
+    const std::string_view text = snapshot_version_.text.value_or("");
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), version);
+    if (snapshot_version_.count == 1 && error == std::errc() && end == text.end() && version <= kMaxRestoredVersion) {
+      return version;
+    }
+    return make_error(ErrorCode::invalid_argument,
+                      "expected one field \"snapshot_version\" with an integer from 0 to {}", kMaxRestoredVersion);
+  }
 
   // NOLINTBEGIN(readability-identifier-naming): RapidJSON calls these.
   bool Key(const char* text, rapidjson::SizeType size, bool /*is_copy*/) {
     const std::string_view name(text, depth_ == 1 ? size : 0);
     open_field_ = name == "key" ? &key_ : name == "value" ? &value_ : nullptr;
+    if (name == "snapshot_version") open_field_ = &snapshot_version_;
     if (open_field_) ++open_field_->count;
     return true;
   }
@@ -56,7 +70,9 @@ class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowPars
     if (open_field_ && depth_ == 1) open_field_->text = std::string_view(text, size);
     return true;
   }
-  static bool RawNumber(const char* /*text*/, rapidjson::SizeType /*size*/, bool /*is_copy*/) { return true; }
+  bool RawNumber(const char* text, rapidjson::SizeType size, bool is_copy) {
+    return open_field_ != &snapshot_version_ || String(text, size, is_copy);
+  }
   bool StartObject() { return ++depth_ <= kMaxDepth; }
   bool EndObject(rapidjson::SizeType /*count*/) { return --depth_ >= 0; }
   bool StartArray() { return StartObject(); }
@@ -77,14 +93,23 @@ class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowPars
   };
 
   static Result<std::string> decode_field(std::string_view name, const Field& field) {
-    if (field.count == 1 && field.text) return decode_text(*field.text);
-    return make_error(ErrorCode::invalid_argument, "expected an object with one string field \"{}\"", name);
+    if (field.count != 1 || !field.text) {
+      return make_error(ErrorCode::invalid_argument, "expected an object with one string field \"{}\"", name);
+    }
+    // RapidJSON refuses a lone high surrogate, but encodes a lone low one like a character.
+    const auto is_surrogate = [](unsigned char first, unsigned char second) { return first == 0xed && second >= 0xa0; };
+    if (field.text->contains('\xed') && std::ranges::adjacent_find(*field.text, is_surrogate) != field.text->end()) {
+      return make_error(ErrorCode::invalid_argument,
+                        R"(the field "{}" has a lone surrogate; write a byte that is not UTF-8 as \\xNN)", name);
+    }
+    return decode_text(*field.text);
   }
 
   rapidjson::Reader reader_;
   std::string buffer_;
   Field key_;
   Field value_;
+  Field snapshot_version_;
   Field* open_field_ = nullptr;
   int depth_ = 0;
 };
@@ -101,7 +126,7 @@ void sort_rows(std::vector<RowReference>& rows, const auto& get_key) {
   });
 }
 
-Result<void> append_parsed_row(RowParser& parser, std::string_view line, const KeyRange& range, std::string& rows) {
+Result<void> append_parsed_row(RowParser& parser, std::string_view line, const KeyRange& range, ParsedRun& run) {
   RETURN_IF_ERROR(parser.parse_line(line));
   Result<std::string> key = parser.decode_key();
   RETURN_IF_ERROR(key);
@@ -112,18 +137,22 @@ Result<void> append_parsed_row(RowParser& parser, std::string_view line, const K
                       quote_key(range.begin));
   }
   RETURN_IF_ERROR(validate_restored_row(*key, *value));
-  append_row(rows, *key, *value);
+  const Result<Version> version = parser.decode_snapshot_version();
+  RETURN_IF_ERROR(version);
+  run.max_snapshot_version = std::max(run.max_snapshot_version, *version);
+  append_row(run.rows, *key, *value);
   return {};
 }
 
 }  // namespace
 
-Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range) {
+Result<ParsedRun> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range) {
   const auto locate_row = [&](const RowReference& row) {
     return fmt::format("{}, line {}", blocks[row.block_index].path,
                        blocks[row.block_index].first_line_number + row.line_index);
   };
-  std::string rows;
+  ParsedRun run;
+  std::string& rows = run.rows;
   RowParser parser;
   std::vector<RowReference> references;
   for (RowReference row; row.block_index < blocks.size(); ++row.block_index) {
@@ -136,7 +165,7 @@ Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRan
       if (line.starts_with(kUtf8ByteOrderMark)) line.remove_prefix(kUtf8ByteOrderMark.size());
       if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
       row.offset = rows.size();
-      if (const Result<void> result = append_parsed_row(parser, line, range, rows); !result) {
+      if (const Result<void> result = append_parsed_row(parser, line, range, run); !result) {
         return make_error(ErrorCode::invalid_argument, "{}: {}", locate_row(row), result.error().message);
       }
       row.size = rows.size() - row.offset;
@@ -144,7 +173,7 @@ Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRan
     }
   }
   const auto get_key = [&](const RowReference& row) { return ByteReader({&rows[row.offset], row.size}).read_string(); };
-  if (std::ranges::adjacent_find(references, std::greater_equal(), get_key) == references.end()) return rows;
+  if (std::ranges::adjacent_find(references, std::greater_equal(), get_key) == references.end()) return run;
   sort_rows(references, get_key);
   if (const auto row = std::ranges::adjacent_find(references, {}, get_key); row != references.end()) {
     const auto [first, second] = std::ranges::minmax(row[0], row[1], {}, &RowReference::offset);
@@ -154,7 +183,8 @@ Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRan
   std::string sorted_rows;
   sorted_rows.reserve(rows.size());
   for (const RowReference& row : references) sorted_rows.append(rows, row.offset, row.size);
-  return sorted_rows;
+  rows = std::move(sorted_rows);
+  return run;
 }
 
 }  // namespace tillerkv::cli

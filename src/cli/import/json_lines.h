@@ -16,8 +16,13 @@ struct LineBlock {
   std::string text;
 };
 
-// Returns the rows of `blocks`, packed and in key order. Fails with invalid_argument, and names the file and the line,
+struct ParsedRun {
+  std::string rows;  // Packed, in key order.
+  Version max_snapshot_version = 0;
+};
+
+// Fails with invalid_argument, and names the file and the line,
 // if a line is malformed, exceeds a limit, repeats a key or has one outside `range`.
-Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range);
+Result<ParsedRun> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range);
 
 }  // namespace tillerkv::cli

@@ -30,25 +30,24 @@ bool is_staging_server(const proto::Shard& shard, std::string_view server_name) 
   return is_shard_assigned(shard, server_name) || contains_name(shard.refill_servers(), server_name);
 }
 
-PublicationPlan plan_publication(const proto::Topology& topology, const proto::ImportJob& job,
-                                 std::string_view server_name, RowStore& store) {
+Result<PublicationPlan> plan_publication(const proto::Topology& topology, const proto::ImportJob& job,
+                                         std::string_view server_name, RowStore& store) {
   const std::vector<RowTotals> totals = decode_shard_totals(job.shard_totals());
   const auto [first_index, end_index] = find_shard_indexes(topology, get_job_range(job));
   CHECK_EQ(std::ssize(totals), end_index - first_index);
-  const std::vector<StagedFile> files = store.get_staged_files().list_files().value_or(std::vector<StagedFile>());
+  const Result<std::vector<StagedFile>> files = store.get_staged_files().list_files();
+  RETURN_IF_ERROR(files);
   PublicationPlan plan{{.version = job.version()}};
   for (int index = first_index; index < end_index; ++index) {
     if (!is_shard_assigned(topology.shards(index), server_name)) continue;
     const KeyRange range = get_shard_range(topology, index);
-    const ShardFiles shard_files(files, job.id(), range);
+    const ShardFiles shard_files(*files, job.id(), range);
     const ShardFiles::Group* group = shard_files.find_sealed_group(totals[index - first_index]);
     if (!group && !is_safeguard_enabled("import_totals")) group = &shard_files.merged;
-    Ingestion ingestion{job.version(), {range}};
-    if (group) std::ranges::transform(group->files, std::back_inserter(ingestion.file_names), &StagedFile::name);
-    if (group && store.check_ingestion(ingestion)) {
+    if (group) {
       count_probe("import_shard_ingested");
       plan.ingestion.ranges.push_back(range);
-      std::ranges::move(ingestion.file_names, std::back_inserter(plan.ingestion.file_names));
+      std::ranges::transform(group->files, std::back_inserter(plan.ingestion.file_names), &StagedFile::name);
     } else {
       count_probe("import_shard_unstaged");
       LOG_WARNING("the staged files of import job {} for {} are missing; copying those rows from other replicas",

@@ -33,8 +33,8 @@ struct PublicationPlan {
   std::vector<KeyRange> unstaged_ranges;  // It must copy these from other replicas.
 };
 
-// `topology` is the one that publishes `job`.
-PublicationPlan plan_publication(const proto::Topology& topology, const proto::ImportJob& job,
-                                 std::string_view server_name, RowStore& store);
+// `topology` is the one that publishes `job`. After an error, the record must be applied again.
+Result<PublicationPlan> plan_publication(const proto::Topology& topology, const proto::ImportJob& job,
+                                         std::string_view server_name, RowStore& store);
 
 }  // namespace tillerkv

@@ -17,10 +17,11 @@ constexpr std::uint64_t kMinFreeBytes = std::uint64_t{256} << 20;
 
 }  // namespace
 
-Result<void> check_staging_space(const ShardState& state) {
-  const RowStoreStatistics statistics = state.statistics.get_value();
+Result<void> check_staging_space(RowStore& store, std::size_t file_bytes) {
+  const RowStoreStatistics statistics = store.get_statistics();
   const std::uint64_t min_bytes = std::max(kMinFreeBytes, statistics.disk_bytes / 16);
-  if (statistics.free_disk_bytes == 0 || statistics.free_disk_bytes >= min_bytes) return {};
+  if (statistics.free_disk_bytes == 0 || statistics.free_disk_bytes >= min_bytes + kStagingWriterCount * file_bytes)
+    return {};
   return make_error(ErrorCode::out_of_space, "its disk has {} free bytes, and an import leaves {} to commits",
                     statistics.free_disk_bytes, min_bytes);
 }
@@ -36,7 +37,8 @@ ShardSealer::ShardSealer(EventLoop& loop, ShardState& state, const Identity& ide
 Result<proto::StagingReply> ShardSealer::handle_request(const Request& request, const ShardViewPtr& view) {
   proto::StagingReply reply;
   const ShardId shard_id{request.job_id(), request.shard().begin()};
-  if (const auto work = work_.find(shard_id); work != work_.end() && request.kind() == Request::SEAL) {
+  const bool starts_work = request.kind() == Request::SEAL || !request.relay_servers().empty();
+  if (const auto work = work_.find(shard_id); work != work_.end() && starts_work) {
     if (!work->second) return reply;
     return std::unexpected(*work_.extract(work).mapped());
   }
@@ -46,6 +48,10 @@ Result<proto::StagingReply> ShardSealer::handle_request(const Request& request, 
   const ShardFiles files(*all_files, request.job_id(), {request.shard().begin(), request.shard().end()});
   if (request.kind() == Request::COUNT) {
     *reply.mutable_totals() = encode_totals(std::max(files.received.totals, files.merged.totals));
+    if (request.needs_file_names()) {
+      for (const StagedFile& file : files.received.files) reply.add_file_names(file.name);
+    }
+    if (starts_work) start_copy(shard_id, *view->layout.topology, request.relay_servers(0), files.received.files);
     return reply;
   }
   const RowTotals totals = decode_totals(request.totals());
@@ -60,12 +66,19 @@ Result<proto::StagingReply> ShardSealer::handle_request(const Request& request, 
     merge_timer_->start(kMergeStepDelay);
   } else if (request.relay_servers().empty()) {
     reply.set_is_complete(true);
-  } else if (const proto::Server* target = find_server(*view->layout.topology, request.relay_servers(0))) {
-    count_probe("import_files_copied");
-    work_[shard_id];
-    advance_copy(std::make_shared<Copy>(shard_id, *target, sealed->files), Request::FIND);
+  } else {
+    start_copy(shard_id, *view->layout.topology, request.relay_servers(0), sealed->files);
   }
   return reply;
+}
+
+void ShardSealer::start_copy(const ShardId& shard_id, const proto::Topology& topology, const std::string& target_name,
+                             const std::vector<StagedFile>& files) {
+  const proto::Server* target = find_server(topology, target_name);
+  if (!target) return;
+  count_probe("import_files_copied");
+  work_[shard_id];
+  advance_copy(std::make_shared<Copy>(shard_id, *target, files), Request::FIND);
 }
 
 void ShardSealer::end_work(const ShardId& shard_id, const Result<void>& result) {
@@ -90,11 +103,11 @@ Result<bool> ShardSealer::write_merged_file(Merge& merge) {
   const proto::ImportJob* job =
       view->store == merge.view->store ? find_job(*view->layout.topology, merge.shard_id.first) : nullptr;
   if (!job || !is_job_active(*job)) return true;
-  RETURN_IF_ERROR(check_staging_space(state_));
   StagedFiles& staged_files = view->store->get_staged_files();
   Result<std::string> rows = merge.merger.read_rows(kMaxStagedFileBytes);
   RETURN_IF_ERROR(rows);
   if (!rows->empty()) {
+    RETURN_IF_ERROR(check_staging_space(*view->store, rows->size()));
     const StagedName name{.job_id = job->id(), .totals = compute_totals(*rows)};
     RETURN_IF_ERROR(staged_files.write_file(name.format_name(), *rows));
     merge.written_totals += name.totals;

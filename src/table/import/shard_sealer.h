@@ -10,8 +10,11 @@
 
 namespace tillerkv {
 
-// Fails with out_of_space if a staged file would take the space that commits need.
-Result<void> check_staging_space(const ShardState& state);
+// The threads that write staged files: the sealer's, and those of the StagingServer.
+inline constexpr std::size_t kStagingWriterCount = 4;
+
+// Fails with out_of_space if a staged file of `file_bytes` from each writer would take the space that commits need.
+Result<void> check_staging_space(RowStore& store, std::size_t file_bytes);
 
 // Prepares staged files for their publication: it merges those that overlap, and sends them to the replicas that lack
 // them. It also removes the files of ended jobs. Its methods run on `loop`, which blocks while the disk does.
@@ -41,6 +44,8 @@ class ShardSealer {
   void advance_merge();
   // Returns whether the merge is complete.
   Result<bool> write_merged_file(Merge& merge);
+  void start_copy(const ShardId& shard_id, const proto::Topology& topology, const std::string& target_name,
+                  const std::vector<StagedFile>& files);
   void advance_copy(const std::shared_ptr<Copy>& copy, proto::StagingRequest::Kind kind);
   Result<std::string> read_file(const std::string& name) const;
   void end_work(const ShardId& shard_id, const Result<void>& result);

@@ -39,6 +39,7 @@ struct ServerView {
   std::shared_ptr<const proto::ShardStatus> status;
   // The address of the open connection.
   std::string address;
+  Instant connection_time;  // Of its first status.
   // Not 0: the connected process has this newest disk ID, and the topology binds another one.
   std::uint64_t unbound_disk_id = 0;
   // The zone of the connected process.

@@ -2,8 +2,10 @@
 
 #include <xxhash.h>
 
+#include "common/bytes.h"
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "protocol/import_jobs.h"
 #include "protocol/lost_ranges.h"
 #include "protocol/restore_state.h"
@@ -17,6 +19,10 @@ using Request = proto::ImportRequest;
 constexpr int kMaxActiveJobCount = 16;
 // An importer that has missed the end of its job can ask for it until this many newer jobs have ended.
 constexpr int kMaxEndedJobCount = 32;
+// The repetition of a published import is recognized until this many newer parts have been published.
+constexpr int kMaxPublishedPartCount = 4096;
+// A whole topology travels in one frame, and so does a server's status, which has both bounds of each shard.
+constexpr std::size_t kMaxTopologyBytes = kMaxFrameBytes / 3;
 
 const proto::ImportJob* find_requested_job(const proto::Topology& topology, const Request& request) {
   if (request.job_id() != 0) return find_job(topology, request.job_id());
@@ -93,6 +99,16 @@ Result<void> add_slow_server(const ClusterView& view, const std::string& name, p
   return {};
 }
 
+Result<void> check_topology_size(const proto::Topology& next) {
+  if (const std::size_t bytes = next.ByteSizeLong(); bytes > kMaxTopologyBytes) {
+    return make_error(ErrorCode::too_large,
+                      "the shard bounds and the active imports would take {} bytes, and the limit is {}; use shorter "
+                      "prefixes, or fewer imports or parts at once",
+                      bytes, kMaxTopologyBytes);
+  }
+  return {};
+}
+
 // Invalidates `job`.
 void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topology& next) {
   job.set_state(state);
@@ -125,8 +141,10 @@ Result<void> publish_job(const ClusterView& view, const Request& request, proto:
   RETURN_IF_ERROR(check_restore_state(next, get_job_range(job)));
   const proto::ImportReply state = describe_import(view, request);
   if (!are_all_parts_staged(job) || state.layout_hash() != request.layout_hash() ||
+      needs_refill_servers(view, get_job_range(job)) ||
       std::ranges::any_of(state.shards(), &proto::ImportShard::is_moving)) {
-    return make_error(ErrorCode::conflict, "a part of import job {} is not staged, or its shards have moved", job.id());
+    return make_error(ErrorCode::conflict, "a part of import job {} is not staged, or its servers have changed",
+                      job.id());
   }
   const std::vector<RowTotals> shard_totals = decode_shard_totals(request.shard_totals());
   RowTotals totals;
@@ -184,6 +202,11 @@ Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view,
   } else if (needs_refill_servers(view, get_job_range(*job))) {
     RETURN_IF_ERROR(assign_refill_servers(view, get_job_range(*job), next.emplace(*view.topology)));
   }
+  // The limit must not prevent a refill.
+  if (next && (request.step() == Request::RESERVE || request.step() == Request::BEGIN_PART) &&
+      list_lost_ranges(*next).empty()) {
+    RETURN_IF_ERROR(check_topology_size(*next));
+  }
   return next;
 }
 
@@ -196,6 +219,11 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     lost_range.set_begin(range.begin);
     lost_range.set_end(range.end);
   }
+  if (request.has_part()) {
+    const auto published = std::ranges::find(
+        topology.published_parts(), compute_part_digest(request.job(), request.part()), &proto::PublishedPart::digest);
+    if (published != topology.published_parts().end()) *reply.mutable_published_part() = *published;
+  }
   const proto::ImportJob* job = find_requested_job(topology, request);
   if (job) *reply.mutable_job() = *job;
   if (!job || !is_job_active(*job)) return reply;
@@ -207,13 +235,29 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     shard.set_is_moving(std::ranges::any_of(topology.shards(index).incoming(), [&](const std::string& name) {
       return contains_name(shard.servers(), name);
     }));
-    const std::string bytes = shard.SerializeAsString();
+    std::string bytes = shard.SerializeAsString();
+    // A server that has restarted may have another disk, so what it has sealed before proves nothing.
+    for (const std::string& name : shard.servers()) {
+      const proto::Server* server = find_server(topology, name);
+      append_fixed64(bytes, server ? server->disk_id() : 0);
+      append_fixed64(bytes, view.get_server(name).connection_time.time_since_epoch().count());
+    }
     reply.set_layout_hash(XXH3_64bits_withSeed(bytes.data(), bytes.size(), reply.layout_hash()));
   }
   for (const proto::Server& server : topology.servers()) {
     (*reply.mutable_server_addresses())[server.name()] = server.address();
   }
   return reply;
+}
+
+void record_published_parts(std::uint64_t job_id, Version version, proto::Topology& next) {
+  const proto::ImportJob& job = *find_job(next, job_id);
+  if (job.replaces_rows() || get_cluster_version(next) < kClusterVersion4) return;
+  auto& parts = *next.mutable_published_parts();
+  for (const proto::ImportPart& part : job.parts()) {
+    (*parts.Add() = describe_published_part(job, part)).set_version(version);
+  }
+  parts.DeleteSubrange(0, std::max(parts.size() - kMaxPublishedPartCount, 0));
 }
 
 void drop_shard_totals(proto::Topology& next) {

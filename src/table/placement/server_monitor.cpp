@@ -84,6 +84,7 @@ void ServerMonitor::request_flush(std::uint64_t index) {
 void ServerMonitor::handle_status(proto::ShardStatus& status) {
   is_status_expected_ = false;
   detector_.record_arrival();
+  if (!status_) connection_time_ = loop_.get_time();
   if (!status_ || status.copied_bytes() != status_->copied_bytes() || status.is_copy_rate_limited()) {
     copy_progress_time_ = loop_.get_time();
   }
@@ -145,6 +146,7 @@ ServerView ServerMonitor::create_view() const {
           .flushed_index = flushed_index_,
           .status = is_bound ? status_with_shards_ : nullptr,
           .address = status_ ? link_->get_address() : "",
+          .connection_time = connection_time_,
           .unbound_disk_id = unbound_disk_id,
           .zone = status_ ? link_->get_peer().zone() : "",
           .is_in_maintenance = is_in_maintenance_};

@@ -52,6 +52,7 @@ class ServerMonitor {
   std::optional<proto::ShardStatus> status_;
   std::shared_ptr<const proto::ShardStatus> status_with_shards_;
   std::vector<std::string> incomplete_shard_begins_;
+  Instant connection_time_;
   Instant copy_progress_time_;
   std::uint64_t bound_disk_id_ = 0;
   bool is_in_maintenance_ = false;

@@ -54,7 +54,11 @@ std::string TableManager::get_throttle_reason() const {
 
 void TableManager::send_snapshot() {
   snapshot_timer_->start(options_.planning_interval);
-  if (log_.can_change_topology()) committed_topology_ = log_.get_topology();
+  if (log_.can_change_topology()) {
+    committed_topology_ = log_.get_topology();
+  } else {
+    is_plan_overdue_ = true;
+  }
   LogSnapshot snapshot{.topology = log_.get_topology(),
                        .committed_topology = committed_topology_,
                        .commit_index = log_.get_commit_point().index,
@@ -89,7 +93,8 @@ void TableManager::execute_plan(Plan plan) {
   filling_server_ = plan.filling_server;
   disk_limit_offset_ = filling_server_.empty() ? std::numeric_limits<std::int64_t>::max()
                                                : get_committed_offset() + options_.filling_disk_commit_bytes;
-  if (plan.topology_index != log_.get_topology()->index()) return count_probe("plan_outdated");
+  is_plan_overdue_ = plan.topology_index != log_.get_topology()->index();
+  if (is_plan_overdue_) return count_probe("plan_outdated");
   trim_log(plan);
   if (plan.next_topology) log_.append_topology(std::move(*plan.next_topology));
 }
@@ -107,16 +112,18 @@ ClusterView TableManager::create_view() const {
 Result<void> TableManager::execute_import_step(const proto::ImportRequest& request,
                                                const PublicationSealer& seal_publication, proto::ImportReply& reply) {
   ClusterView view = create_view();
-  if (log_.can_change_topology()) {
+  if (log_.can_change_topology() && !is_plan_overdue_) {
     Result<std::optional<proto::Topology>> next = plan_import_step(view, request);
     RETURN_IF_ERROR(next);
     if (*next) {
+      RETURN_IF_ERROR(validate_topology(**next));
       LOG_INFO("import job {}: step {}", quote_key(request.job().name()),
                proto::ImportRequest::Step_Name(request.step()));
     }
     if (*next && request.step() == proto::ImportRequest::PUBLISH) {
-      log_.append_publication(std::move(**next), request.job_id(),
-                              seal_publication(request.job().name(), get_job_range(request.job())));
+      const PublicationBatch batch = seal_publication(request.job().name(), get_job_range(request.job()));
+      record_published_parts(request.job_id(), batch.version, **next);
+      log_.append_publication(std::move(**next), request.job_id(), batch);
     } else if (*next) {
       log_.append_topology(std::move(**next));
     }
@@ -145,6 +152,7 @@ Result<void> TableManager::change_topology(const std::function<Result<void>(prot
   committed_topology_ = log_.get_topology();
   proto::Topology next = *committed_topology_;
   RETURN_IF_ERROR(apply_change(next));
+  RETURN_IF_ERROR(validate_topology(next));
   if (next.SerializeAsString() != committed_topology_->SerializeAsString()) log_.append_topology(std::move(next));
   return {};
 }

@@ -8,7 +8,10 @@ namespace tillerkv {
 // The record's own entry, which clears the range, is not applied. Its topology takes no shard from this server.
 Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr topology) {
   const Version version = record.get_header().last_version;
-  const PublicationPlan plan = plan_publication(*topology, *record.find_publication(), server_name_, *view_.store);
+  const Result<PublicationPlan> planned =
+      plan_publication(*topology, *record.find_publication(), server_name_, *view_.store);
+  RETURN_IF_ERROR(planned);
+  const PublicationPlan& plan = *planned;
   std::string mutations;
   for (const KeyRange& range : plan.unstaged_ranges) {
     discard_range(range, version);

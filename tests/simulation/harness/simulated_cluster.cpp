@@ -107,6 +107,14 @@ RowStoreFactory SimulatedCluster::make_row_store_factory(Machine& table) {
 }
 
 Result<void> SimulatedCluster::inject_row_fault(Machine& table, RowStoreOperation operation) {
+  if (operation == RowStoreOperation::list_staged_files) {
+    if (!std::exchange(table.row_faults.fails_next_staged_listing, false)) return {};
+    return make_error(ErrorCode::io_error, "staged files: input/output error");
+  }
+  if (operation == RowStoreOperation::write_staged_file) {
+    if (!table.row_faults.lacks_staging_space) return {};
+    return make_error(ErrorCode::out_of_space, "staged files: no space left on device");
+  }
   const DiskFaults& disk_faults = table.disk.get_faults();
   const bool is_flush = operation == RowStoreOperation::flush;
   // Most reads and writes touch only memory.

@@ -18,6 +18,8 @@ struct RowFaults {
   bool is_disk_full = false;  // Unlike DiskFaults::is_full, it does not affect the log.
   bool has_own_disk = false;  // DiskFaults::is_full then affects only the log.
   int io_error_count = 0;
+  bool fails_next_staged_listing = false;
+  bool lacks_staging_space = false;
   // Every operation returns `corruption` until the store is erased.
   bool is_corrupt = false;
 };

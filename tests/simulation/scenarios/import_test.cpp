@@ -18,6 +18,7 @@ class ImportTest : public Scenario {
   void begin_parts(int table_count, std::uint32_t part_count, Duration timeout = 20s) {
     ClusterOptions options = get_default_options();
     options.table_count = table_count;
+    options.node.store.management.dead_server_timeout = dead_server_timeout_;
     start_cluster(options);
     database_ = connect_client(get_follower());
     for (std::uint32_t index = 0; index < part_count; ++index) {
@@ -54,11 +55,27 @@ class ImportTest : public Scenario {
     return wait_for(importers_.front().publish_job([](std::string_view /*reason*/) {}));
   }
 
+  // Returns once the request for the commit is held on its way to a node.
+  Future<Version> start_held_publication() {
+    const auto is_held = std::make_shared<bool>();
+    intercept_frames(FrameAction::hold, [is_held](const SimulatedFrame& frame) {
+      const bool is_publication =
+          frame.service == Service::client &&
+          frame.decode_message().commit_request().admin().import_step().step() == proto::ImportRequest::PUBLISH;
+      *is_held |= is_publication;
+      return is_publication;
+    });
+    Future<Version> version = importers_.front().publish_job([](std::string_view /*reason*/) {});
+    wait_until([&] { return *is_held; });
+    return version;
+  }
+
   void TearDown() override {
     for (PartImporter& importer : importers_) require_value(wait_for(importer.close_importer()));
     Scenario::TearDown();
   }
 
+  Duration dead_server_timeout_ = ManagementOptions().dead_server_timeout;
   std::optional<Database> database_;
   std::deque<PartImporter> importers_;
 };
@@ -108,6 +125,92 @@ TEST_F(ImportTest, PartIsSentAgainAfterAllItsReplicasAreDrained) {
   require_value(wait_for(stage_part(0)));
   require_value(publish_job());
   EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, FailedListingOnEveryReplicaLosesNoPublishedRow) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_part(0)));
+  Future<Version> version = start_held_publication();
+  for (Machine& table : get_cluster().get_tables()) table.row_faults.fails_next_staged_listing = true;
+  release_frames();
+  require_value(wait_for(std::move(version)));
+  run_for(5s);
+  for (const Machine& table : get_cluster().get_tables()) EXPECT_FALSE(table.row_faults.fails_next_staged_listing);
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, DelayedPublicationIsRefusedAfterEveryReplicaHasRestartedWithoutItsFiles) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_part(0)));
+  Future<Version> version = start_held_publication();
+  for (Machine& table : get_cluster().get_tables()) {
+    get_cluster().kill_process(table);
+    table.rows.staged_files.clear();
+    get_cluster().start_process(table);
+    run_for(2s);
+  }
+  release_frames();
+  ASSERT_EQ(get_result_name(wait_for(std::move(version))), "range_lost");
+  require_value(wait_for(stage_part(0)));
+  require_value(publish_job());
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, PublishesPartsThatEachMissedAnotherReplica) {
+  begin_parts(3, 3);
+  for (int index = 0; index < 3; ++index) {
+    get_cluster().kill_process(get_table(index));
+    require_value(wait_for(stage_part(index)));
+    get_cluster().start_process(get_table(index));
+    run_for(3s);
+    EXPECT_EQ(get_table(index).rows.staged_files.size(), index);
+  }
+  require_value(publish_job());
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(get_value(*database_, format_key(index)), "imported");
+}
+
+TEST_F(ImportTest, MergeThatKeepsFailingEndsAtTimeout) {
+  begin_parts(3, 1, /*timeout=*/5s);
+  require_value(wait_for(stage_overlapping_runs(3)));
+  for (Machine& table : get_cluster().get_tables()) table.row_faults.lacks_staging_space = true;
+  const Duration start_time = get_time();
+  EXPECT_EQ(get_result_name(publish_job()), "timeout");
+  EXPECT_LT(get_time() - start_time, 10s);
+  for (Machine& table : get_cluster().get_tables()) table.row_faults.lacks_staging_space = false;
+  require_value(publish_job());
+}
+
+TEST_F(ImportTest, DeadServerIsReplacedDuringContinuousImportSteps) {
+  constexpr int kImporterCount = 8;
+  dead_server_timeout_ = 3s;
+  begin_parts(4, 0);
+  bool is_stopping = false;
+  int job_count = 0;
+  const auto repeat_jobs = [&](ImportPlan plan) -> Future<void> {
+    while (!is_stopping) {
+      PartImporter importer(*database_, plan, 20s);
+      job_count += (co_await importer.begin_part()).has_value();
+      std::ignore = co_await importer.abort_job("the test has ended it");
+      std::ignore = co_await importer.close_importer();
+    }
+    co_return {};
+  };
+  const proto::Topology topology = get_monitor().get_topology();
+  const std::string name = topology.shards(0).replicas(0);
+  std::vector<Future<void>> importers;
+  for (int index = 0; index < kImporterCount; ++index) {
+    const std::string prefix = fmt::format("p/{}", index);
+    importers.push_back(repeat_jobs({.job_name = prefix, .range = get_prefix_range(prefix), .replaces_rows = true}));
+  }
+  run_for(300ms);
+  get_cluster().kill_process(*std::ranges::find(get_cluster().get_tables(), name, &Machine::name));
+  const auto is_replaced = [&] { return !is_shard_assigned(get_monitor().get_topology().shards(0), name); };
+  const Duration deadline = get_time() + 20s;
+  while (!is_replaced() && get_time() < deadline) run_for(100ms);
+  EXPECT_TRUE(is_replaced());
+  EXPECT_GT(job_count, 100);
+  is_stopping = true;
+  require_value(wait_for(wait_for_all(std::move(importers))));
 }
 
 TEST_F(ImportTest, AbsentReplicaCopiesPublishedRowsBeforeItServesThem) {

@@ -1,5 +1,6 @@
 #include "table/placement/import_steps.h"
 
+#include <absl/functional/function_ref.h>
 #include <gmock/gmock.h>
 
 #include <map>
@@ -7,6 +8,8 @@
 
 #include "common/bytes.h"
 #include "protocol/import_jobs.h"
+#include "protocol/release.h"
+#include "protocol/topology_difference.h"
 
 namespace tillerkv {
 namespace {
@@ -71,6 +74,23 @@ class ImportStepsTest : public testing::Test {
     EXPECT_THAT(key_counts, testing::Each(testing::Pair(testing::_, testing::DoubleNear(mean, tolerance * mean))));
   }
 
+  void change_topology(absl::FunctionRef<void(proto::Topology&)> apply_change) {
+    const auto topology = std::make_shared<proto::Topology>(*view_.topology);
+    apply_change(*topology);
+    view_.topology = topology;
+  }
+
+  // Stages an empty part, and prepares the request that publishes it.
+  void stage_job() {
+    execute_step(Request::RESERVE);
+    request_.mutable_part()->set_begin("p/");
+    request_.mutable_part()->set_end("p/");
+    execute_step(Request::BEGIN_PART);
+    execute_step(Request::FINISH_PART);
+    request_.set_shard_totals(encode_shard_totals(std::vector<RowTotals>(1)));
+    request_.set_layout_hash(describe_import(view_, request_).layout_hash());
+  }
+
   ClusterView view_;
   Request request_;
 };
@@ -123,6 +143,89 @@ TEST_F(ImportStepsTest, PublicationNeedsAllPartsTheirRowsAndCurrentReplicas) {
   EXPECT_EQ(publish_job(layout_hash, totals), "changed");
   EXPECT_EQ(publish_job(layout_hash, totals), "unchanged");
   EXPECT_EQ(execute_step(Request::ABORT), "unchanged");
+}
+
+TEST_F(ImportStepsTest, PublicationNeedsTheDisksThatHaveSealedItsFiles) {
+  create_cluster(3, 1);
+  stage_job();
+  change_topology([](proto::Topology& topology) { topology.mutable_servers(1)->set_disk_id(7); });
+  EXPECT_EQ(execute_step(Request::PUBLISH), "conflict");
+  request_.set_layout_hash(describe_import(view_, request_).layout_hash());
+  EXPECT_EQ(execute_step(Request::PUBLISH), "changed");
+}
+
+TEST_F(ImportStepsTest, RefillIsNotPublishedOnRetiredServer) {
+  create_cluster(6, 1);
+  change_topology([](proto::Topology& topology) {
+    topology.mutable_shards(0)->clear_replicas();
+    topology.mutable_shards(0)->set_is_lost(true);
+  });
+  stage_job();
+  change_topology([](proto::Topology& topology) {
+    const std::string name = topology.shards(find_shard_index(topology, "p/")).refill_servers(0);
+    topology.mutable_servers()->erase(std::ranges::find(topology.servers(), name, &proto::Server::name));
+  });
+  request_.set_layout_hash(describe_import(view_, request_).layout_hash());
+  EXPECT_EQ(execute_step(Request::PUBLISH), "conflict");
+  EXPECT_EQ(execute_step(Request::QUERY), "changed");
+  request_.set_layout_hash(describe_import(view_, request_).layout_hash());
+  EXPECT_EQ(execute_step(Request::PUBLISH), "changed");
+}
+
+TEST_F(ImportStepsTest, RangeThatWasLostAfterTheLastQueryIsNotPublishedWithoutReplicas) {
+  create_cluster(3, 1);
+  stage_job();
+  change_topology([](proto::Topology& topology) {
+    proto::Shard& shard = *topology.mutable_shards(find_shard_index(topology, "p/"));
+    shard.clear_replicas();
+    shard.set_is_lost(true);
+  });
+  request_.set_layout_hash(describe_import(view_, request_).layout_hash());
+  EXPECT_EQ(execute_step(Request::PUBLISH), "conflict");
+}
+
+TEST_F(ImportStepsTest, DifferenceOfOneStepOmitsOtherPartsAndJobs) {
+  constexpr int kPartCount = 200;
+  create_cluster(3, kPartCount);
+  change_topology([](proto::Topology& topology) { topology.set_cluster_version(kClusterVersion4); });
+  const auto check_step = [&](Request::Step step, std::uint64_t job_id, std::size_t max_bytes) {
+    const TopologyPtr base = view_.topology;
+    ASSERT_EQ(execute_step(step, job_id), "changed");
+    const proto::TopologyDifference difference = compute_difference(*base, *view_.topology);
+    ASSERT_LT(difference.ByteSizeLong(), max_bytes);
+    ASSERT_EQ(apply_difference(base, difference).value()->SerializeAsString(), view_.topology->SerializeAsString());
+  };
+  request_.mutable_part()->set_begin("p/");
+  request_.mutable_part()->set_end("p/");
+  request_.set_shard_totals(encode_shard_totals(std::vector<RowTotals>(1)));
+  for (std::uint64_t job_id = 1; job_id <= 2; ++job_id) {
+    request_.set_last_job_id(job_id - 1);
+    check_step(Request::RESERVE, job_id, 400);
+    for (int index = 0; index < kPartCount; ++index) {
+      request_.mutable_part()->set_index(index);
+      check_step(Request::BEGIN_PART, job_id, 400);
+      check_step(Request::FINISH_PART, job_id, 400);
+    }
+    request_.set_layout_hash(describe_import(view_, request_).layout_hash());
+    check_step(Request::PUBLISH, job_id, 400 + 40 * kPartCount);
+  }
+}
+
+TEST_F(ImportStepsTest, PartsBeyondTheSizeOfAFrameAreRefused) {
+  create_cluster(3, kMaxImportPartCount);
+  const std::string prefix(9990, 'p');
+  request_.mutable_job()->set_begin(prefix + "/");
+  request_.mutable_job()->set_end(prefix + "0");
+  request_.mutable_part()->set_begin(prefix + "/");
+  request_.mutable_part()->set_end(prefix + "0");
+  execute_step(Request::RESERVE);
+  change_topology([&](proto::Topology& topology) {
+    proto::ImportJob& other_job = *topology.add_imports();
+    other_job.set_id(2);
+    for (int count = 0; count < 1200; ++count) *other_job.add_parts() = request_.part();
+  });
+  EXPECT_EQ(execute_step(Request::BEGIN_PART), "too_large");
+  EXPECT_EQ(execute_step(Request::ABORT), "changed");
 }
 
 TEST_F(ImportStepsTest, SystemRowsAreImportedOnlyDuringRestore) {

@@ -149,6 +149,8 @@ Result<StagedFile> StagedDirectory::describe_file(std::string_view name) {
   RETURN_IF_ERROR(convert_status(rows_options_.env->GetFileSize(get_path(name), &bytes)));
   if (const auto known = known_files_.find(name); known != known_files_.end()) return known->second;
   Result<StagedFile> file = read_description(rows_options_, get_path(name));
+  // One failed read looks like an unreadable sector, and a file that counts as damaged is given up.
+  if (!file) file = read_description(rows_options_, get_path(name));
   if (file) known_files_.emplace(name, *file);
   return file;
 }

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/raw_client.h"
+
+namespace tillerkv {
+
+// Makes all later commits get versions above `source_version`. The keys of queue messages and appended rows hold commit
+// versions, so a cluster that reused those of its imported rows would overwrite them.
+Result<void> advance_version(const client::RawClient& client, Version source_version);
+
+}  // namespace tillerkv
