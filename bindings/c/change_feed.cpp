@@ -37,10 +37,8 @@ extern "C" tillerkv_future* tillerkv_read_changes(tillerkv_handle database, till
     if (!is_repeated_end) builder.set_element(export_batch(builder, batch));
   };
   return start_operation<Database>(database, [&](const Database& object) {
-    const ChangeFeed feed = object.read_changes(parse_bytes(begin), parse_bytes(end), after_version, {until_version});
-    return wrap_object(BatchReader([feed, convert](tillerkv_timeout timeout) {
-      return wrap_wait(timeout, [&](const WatchOptions& options) { return feed.read_batch(options); }, convert);
-    }));
+    return wrap_stream(object.read_changes(parse_bytes(begin), parse_bytes(end), after_version, {until_version}),
+                       convert);
   });
 }
 

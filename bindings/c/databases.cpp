@@ -25,23 +25,24 @@ tillerkv_future* tillerkv_open_snapshot(tillerkv_handle database, const uint64_t
 tillerkv_future* tillerkv_get_outcome(tillerkv_handle database, tillerkv_commit_id commit_id,
                                       tillerkv_timeout timeout) {
   return start_operation<Database>(database, [&](const Database& object) {
-    return wrap_future(object.get_outcome(parse_bytes(commit_id.client_id), commit_id.sequence, parse_timeout(timeout)),
-                       [](ResultBuilder& builder, const Outcome& outcome) { builder.set_value(outcome.version); });
+    return ignore_cancellation(
+        wrap_future(object.get_outcome(parse_bytes(commit_id.client_id), commit_id.sequence, parse_timeout(timeout)),
+                    [](ResultBuilder& builder, const Outcome& outcome) { builder.set_value(outcome.version); }));
   });
 }
 
 tillerkv_future* tillerkv_acknowledge_outcomes(tillerkv_handle database, tillerkv_commit_id commit_id,
                                                tillerkv_timeout timeout) {
   return start_operation<Database>(database, [&](const Database& object) {
-    return wrap_future(
-        object.acknowledge_outcomes(parse_bytes(commit_id.client_id), commit_id.sequence, parse_timeout(timeout)));
+    return ignore_cancellation(wrap_future(
+        object.acknowledge_outcomes(parse_bytes(commit_id.client_id), commit_id.sequence, parse_timeout(timeout))));
   });
 }
 
 tillerkv_future* tillerkv_delete_client(tillerkv_handle database, tillerkv_bytes client_id, tillerkv_timeout timeout) {
   return start_operation<Database>(database, [&](const Database& object) {
     // A deletion that continued unobserved could fence a session that its cancelled caller opens next.
-    return set_cancellation(wrap_future(object.delete_client(parse_bytes(client_id), parse_timeout(timeout))), [] {});
+    return ignore_cancellation(wrap_future(object.delete_client(parse_bytes(client_id), parse_timeout(timeout))));
   });
 }
 

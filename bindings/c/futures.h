@@ -120,6 +120,32 @@ Completion::BuildResult defer_conversion(Result<T> result, const Convert& conver
   };
 }
 
+// A conversion whose value goes to `discard(T)` if the future is freed before its result has been retrieved.
+template <typename Convert, typename Discard>
+struct Handover {
+  Convert convert;
+  Discard discard;
+};
+
+template <typename T, typename Convert, typename Discard>
+Completion::BuildResult defer_conversion(Result<T> result, const Handover<Convert, Discard>& handover) {
+  if (!result) return defer_conversion(std::move(result), handover.convert);
+  struct Value {
+    ~Value() {
+      if (!is_retrieved) discard(std::move(value));
+    }
+
+    T value;
+    Discard discard;
+    bool is_retrieved = false;
+  };
+  return [owned = std::unique_ptr<Value>(new Value{std::move(*result), handover.discard}),
+          convert = handover.convert](ResultBuilder& builder) {
+    owned->is_retrieved = true;
+    convert(builder, owned->value);
+  };
+}
+
 // In these functions, `convert(ResultBuilder&, T&)` may create views of its second argument.
 template <typename T, typename Convert = DefaultConversion>
 tillerkv_future* wrap_result(Result<T> result, const Convert& convert = {}) {
@@ -146,6 +172,11 @@ tillerkv_future* wrap_future(Future<T> operation, const Convert& convert = {}, b
 inline tillerkv_future* set_cancellation(tillerkv_future* future, std::function<void()> cancel_operation) {
   future->cancel_operation = std::move(cancel_operation);
   return future;
+}
+
+// For an operation that may take effect, which the error `cancelled` would deny.
+inline tillerkv_future* ignore_cancellation(tillerkv_future* future) {
+  return set_cancellation(future, [] {});
 }
 
 // Wraps `start(WatchOptions)`, an operation that ends at a stop request.
@@ -182,10 +213,13 @@ inline tillerkv_future* track_read(tillerkv_future* future, std::optional<Tracke
   return future;
 }
 
-template <typename T, typename Convert = DefaultConversion>
-tillerkv_future* wrap_stream(Stream<T> stream, const Convert& convert = {}) {
+// `stream` is a Stream or a ChangeFeed.
+template <typename Source, typename Convert = DefaultConversion>
+tillerkv_future* wrap_stream(Source stream, const Convert& convert = {}) {
   return wrap_object(BatchReader([stream = std::move(stream), convert](tillerkv_timeout timeout) {
-    return wrap_wait(timeout, [&](const WatchOptions& options) { return stream.read_batch(options); }, convert);
+    return wrap_wait(
+        timeout, [&](const WatchOptions& options) { return stream.read_batch(options); },
+        Handover{convert, stream.get_batch_sink()});
   }));
 }
 

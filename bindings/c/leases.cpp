@@ -14,8 +14,9 @@ tillerkv_future* tillerkv_open_lease(tillerkv_handle database, tillerkv_bytes na
         tillerkv_lease_record{lease.get_id(), make_view(lease.get_name()), make_view(lease.get_value()), true});
   };
   return start_operation<Database>(database, [&](const Database& object) {
-    // The database would keep renewing a lease that a cancelled caller never receives.
-    return set_cancellation(wrap_future(object.open_lease(parse_bytes(name), parsed), convert), [] {});
+    // The database would keep renewing a lease that the caller never receives.
+    const Handover handover{convert, [](const OwnerLease& lease) { std::ignore = lease.close(); }};
+    return ignore_cancellation(wrap_future(object.open_lease(parse_bytes(name), parsed), handover));
   });
 }
 
@@ -36,7 +37,7 @@ tillerkv_future* tillerkv_close_lease(tillerkv_handle lease, tillerkv_timeout ti
 
 tillerkv_future* tillerkv_revoke_lease(tillerkv_handle database, uint64_t lease_id, tillerkv_timeout timeout) {
   return start_operation<Database>(database, [&](const Database& object) {
-    return wrap_future(object.revoke_lease(lease_id, parse_timeout(timeout)));
+    return ignore_cancellation(wrap_future(object.revoke_lease(lease_id, parse_timeout(timeout))));
   });
 }
 

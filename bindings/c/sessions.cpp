@@ -62,7 +62,10 @@ tillerkv_future* tillerkv_open_session(tillerkv_handle database, tillerkv_sessio
         [&](const WatchOptions& wait) {
           return object.open_session(parse_bytes(request.client_id), parsed, wait.stop_token);
         },
-        [](ResultBuilder& builder, const Session& session) { builder.set_element(export_session(builder, session)); });
+        Handover{[](ResultBuilder& builder, const Session& session) {
+                   builder.set_element(export_session(builder, session));
+                 },
+                 [](const Session& session) { std::ignore = session.close(); }});
   });
 }
 

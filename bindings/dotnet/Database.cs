@@ -1,13 +1,11 @@
-using System.Collections.Concurrent;
-
 namespace TillerKv;
 
 /// <summary>A thread-safe client with its own thread. Keep it for the life of the process.</summary>
 /// <remarks>A call has 30 s by default, and a wait for an event has no timeout.</remarks>
 public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
 {
-    // Received and not yet yielded. The next reader continues with those that a disposed one has left.
-    private readonly ConcurrentQueue<SessionEvent> unreadEvents = [];
+    // Other readers continue with the events that an abandoned one has left.
+    private readonly ElementBuffer<SessionEvent> unreadEvents = new();
 
     private Database(NativeHandle handle) : base(handle, isCached: false) => ProcessExit.AddDatabase(this);
 
@@ -48,7 +46,8 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
     {
         var feed = tillerkv_read_changes(Handle, range.Begin, range.End, afterVersion, untilVersion ?? ulong.MaxValue);
         return new(
-            feed.TakeHandle(), result => result.Elements.ConvertAll((NativeChangeBatch next) => next.CopyBatch()), []);
+            feed.TakeHandle(), result => result.Elements.ConvertAll((NativeChangeBatch next) => next.CopyBatch()),
+            new());
     }
 
     /// <summary>The outcome is final: an undecided sequence is aborted.</summary>
@@ -106,6 +105,12 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
         SessionResult ConvertResult(NativeSession native) => native.Error == 0
             ? new(native.ClientId.CopyBytes(), new(native, this), null)
             : new(native.ClientId.CopyBytes(), null, NativeError.CreateException(native.Error));
+        // A session that is only dropped keeps its owner.
+        static void CloseSession(SessionResult unread)
+        {
+            using var session = unread.Session?.Handle;
+            if (session is not null) tillerkv_free_future(tillerkv_close_session(session, default));
+        }
         options ??= new();
         using var arena = new Arena();
         var requestArray = requests.ToArray();
@@ -114,8 +119,8 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
             .TakeHandle();
         GC.KeepAlive(options);
         return new(
-            stream, result => result.Elements.ConvertAll<NativeSession, SessionResult>(ConvertResult), [],
-            unread => unread.Session?.Handle.Dispose());
+            stream, result => result.Elements.ConvertAll<NativeSession, SessionResult>(ConvertResult), new(),
+            CloseSession);
     }
 
     /// <summary>Yields the events of all open sessions. Unread events of one kind and session coalesce.</summary>
@@ -138,7 +143,7 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
             result => new OwnerLease(new(result.Number), result.Elements.CopyLeases()[0], this), cancellationToken);
     }
 
-    /// <summary>Ends the lease, if it is live.</summary>
+    /// <summary>Ends the lease, if it is live. A cancellation has no effect once the call has started.</summary>
     public Task RevokeLeaseAsync(
         ulong leaseId, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
         cancellationToken.IsCancellationRequested
@@ -155,7 +160,7 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
     /// Yields the records of <see cref="ListLeasesAsync"/>, and then one for each later opening and end of a lease.
     /// </summary>
     public ElementReader<LeaseRecord> WatchLeases() =>
-        new(tillerkv_watch_leases(Handle).TakeHandle(), result => result.Elements.CopyLeases(), []);
+        new(tillerkv_watch_leases(Handle).TakeHandle(), result => result.Elements.CopyLeases(), new());
 
     /// <summary>Yields null unless a live lease owns the client ID.</summary>
     public Task<LeaseRecord?> GetOwnerAsync(

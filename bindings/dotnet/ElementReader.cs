@@ -1,5 +1,3 @@
-using System.Collections.Concurrent;
-
 namespace TillerKv;
 
 /// <summary>Elements that arrive over time, for <c>await foreach</c>. Leaving that loop disposes the reader.</summary>
@@ -7,15 +5,15 @@ public sealed class ElementReader<T> : IAsyncEnumerable<T>, IDisposable where T 
 {
     private readonly NativeHandle stream;
     private readonly Func<NativeResult, T[]> convertBatch;
-    private readonly ConcurrentQueue<T> unreadElements;
+    private readonly ElementBuffer<T> buffer;
     private readonly Action<T>? discardElement;
     private volatile bool isDisposed;
 
     internal ElementReader(
-        NativeHandle stream, Func<NativeResult, T[]> convertBatch, ConcurrentQueue<T> unreadElements,
+        NativeHandle stream, Func<NativeResult, T[]> convertBatch, ElementBuffer<T> buffer,
         Action<T>? discardElement = null) =>
-        (this.stream, this.convertBatch, this.unreadElements, this.discardElement) =
-            (stream, convertBatch, unreadElements, discardElement);
+        (this.stream, this.convertBatch, this.buffer, this.discardElement) =
+            (stream, convertBatch, buffer, discardElement);
 
     /// <summary>Yields the next element, or null at the end. A timeout or a cancellation loses no element.</summary>
     public async Task<T?> ReadAsync(TimeSpan? timeout = null, CancellationToken cancellationToken = default)
@@ -23,16 +21,27 @@ public sealed class ElementReader<T> : IAsyncEnumerable<T>, IDisposable where T 
         while (true)
         {
             NativeFuture future;
-            lock (stream)
+            lock (buffer.PendingReads)
             {
                 if (isDisposed) return null;
                 cancellationToken.ThrowIfCancellationRequested();
-                if (unreadElements.TryDequeue(out var next)) return next;
+                if (buffer.Elements.TryDequeue(out var next)) return next;
                 future = tillerkv_read_batch(stream, timeout);
+                buffer.PendingReads.Add(future);
             }
-            var batch = await future.TakeResultAsync(convertBatch, cancellationToken).ConfigureAwait(false);
+            await future.WaitAsync(cancellationToken).ConfigureAwait(false);
+            lock (buffer.PendingReads) buffer.PendingReads.Remove(future);
+            T[] batch;
+            try
+            {
+                batch = future.TakeResult(convertBatch, cancellationToken);
+            }
+            catch (TillerKvException error) when (error.Code == ErrorCode.Cancelled)
+            {
+                continue;
+            }
             if (batch.Length == 0) return null;
-            foreach (var element in batch) unreadElements.Enqueue(element);
+            buffer.AddBatch(batch);
             if (isDisposed) Dispose();
         }
     }
@@ -48,8 +57,8 @@ public sealed class ElementReader<T> : IAsyncEnumerable<T>, IDisposable where T 
     /// <summary>Ends the elements, also for a call that is waiting.</summary>
     public void Dispose()
     {
-        lock (stream) isDisposed = true;
+        lock (buffer.PendingReads) isDisposed = true;
         stream.Dispose();
-        while (discardElement is not null && unreadElements.TryDequeue(out var element)) discardElement(element);
+        while (discardElement is not null && buffer.Elements.TryDequeue(out var element)) discardElement(element);
     }
 }

@@ -79,6 +79,58 @@ struct Watch {
   std::shared_ptr<Operation> operation;
 };
 
+// An operation whose value the library takes back unless Python accepts it. Its methods require the GIL.
+class Handover {
+ public:
+  // `start(std::stop_token)` returns a Future<T>, `wrap(Future<T>)` its Operation, and `discard(T)` takes the value
+  // back.
+  template <typename Start, typename Wrap, typename Discard>
+  Handover(Start start, Wrap wrap, Discard discard) {
+    auto future = start(stop_source_.get_token());
+    using T = decltype(future)::ValueType;
+    const Promise<T> original;
+    const Promise<T> copy;
+    operation_ = wrap(original.get_future());
+    future.then([original, copy](Result<T> result) {
+      copy.set_result(Result<T>(result));
+      original.set_result(std::move(result));
+    });
+    discard_value_ = [copy, discard] {
+      copy.get_future().then([discard](Result<T> result) {
+        if (result) discard(std::move(*result));
+      });
+    };
+  }
+  Handover(const Handover&) = delete;
+  Handover& operator=(const Handover&) = delete;
+  ~Handover() { cancel(); }
+
+  const std::shared_ptr<Operation>& get_operation() const { return operation_; }
+  void accept() { discard_value_ = nullptr; }
+  // The operation then ends with ErrorCode::cancelled, or with its value.
+  void interrupt() const { stop_source_.request_stop(); }
+  // Does nothing after `accept`.
+  void cancel() {
+    if (!discard_value_) return;
+    interrupt();
+    std::exchange(discard_value_, nullptr)();
+  }
+
+ private:
+  std::stop_source stop_source_;
+  std::shared_ptr<Operation> operation_;
+  std::function<void()> discard_value_;
+};
+
+// Opens a session or a lease, and closes it unless Python accepts it. The lease would otherwise stay live, or keep the
+// session's client ID.
+template <typename Start>
+std::unique_ptr<Handover> start_opening(Start start) {
+  return std::make_unique<Handover>(
+      start, [](auto future) { return wrap_future(std::move(future)); },
+      [](const auto& opened) { std::ignore = opened.close(); });
+}
+
 inline SessionOptions parse_session_options(double timeout, py::handle pipeline_depth, py::handle lease,
                                             py::handle expected_owner) {
   SessionOptions options{.timeout = parse_timeout(timeout)};

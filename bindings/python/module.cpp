@@ -267,9 +267,9 @@ void define_database(py::module_& module) {
               py::handle pipeline_depth, py::handle lease, py::handle expected_owner) {
              SessionOptions options = parse_session_options(timeout, pipeline_depth, lease, expected_owner);
              options.cache_ranges = parse_cache_ranges(cache_ranges);
-             return std::make_unique<Watch>(timeout, [&](const WatchOptions& watch_options) {
+             return start_opening([&](std::stop_token stop_token) {
                return database.open_session(parse_bytes(client_id, "client_id"), std::move(options),
-                                            watch_options.stop_token);
+                                            std::move(stop_token));
              });
            })
       .def("get_statistics",

@@ -9,44 +9,23 @@ struct AnyStream {
   template <typename T, typename Convert>
   AnyStream(const Stream<T>& stream, Convert convert)
       : read_batch([stream, convert](Timeout timeout) {
-          return Operation::create(stream.read_batch({.timeout = timeout}), [convert](const std::vector<T>& batch) {
+          const auto convert_batch = [convert](const std::vector<T>& batch) {
             py::list elements;
             for (const T& element : batch) elements.append(convert(element));
             return elements;
-          });
+          };
+          return std::make_unique<Handover>(
+              [&](const std::stop_token& stop_token) { return stream.read_batch({timeout, stop_token}); },
+              [&](Future<std::vector<T>> batch) { return Operation::create(std::move(batch), convert_batch); },
+              stream.get_batch_sink());
         }),
         close([stream] { stream.close(); }) {}
 
-  std::function<std::shared_ptr<Operation>(Timeout)> read_batch;
+  std::function<std::unique_ptr<Handover>(Timeout)> read_batch;
   std::function<void()> close;
 };
 
-// A lease that opens for an interrupted caller would be renewed forever, and other engines would leave it a share.
-struct LeaseOpening {
-  explicit LeaseOpening(Future<OwnerLease> future) {
-    const Promise<OwnerLease> result;
-    operation = wrap_future(result.get_future());
-    future.then([result, copy = copy](Result<OwnerLease> lease) {
-      copy.set_result(Result<OwnerLease>(lease));
-      result.set_result(std::move(lease));
-    });
-  }
-
-  // Call it at most once.
-  void cancel() const {
-    copy.get_future().then([](const Result<OwnerLease>& lease) {
-      if (lease) std::ignore = lease->close();
-    });
-  }
-
-  Promise<OwnerLease> copy;
-  std::shared_ptr<Operation> operation;
-};
-
 void define_lease(py::module_& module) {
-  py::class_<LeaseOpening>(module, "LeaseOpening")
-      .def_readonly("operation", &LeaseOpening::operation)
-      .def("cancel", &LeaseOpening::cancel);
   py::class_<OwnerLease>(module, "OwnerLease")
       .def("get_id", &OwnerLease::get_id)
       .def("get_name", [](const OwnerLease& lease) { return py::bytes(lease.get_name()); })
@@ -61,11 +40,13 @@ void define_lease(py::module_& module) {
            [](const OwnerLease& lease, double timeout) { return wrap_future(lease.close(parse_timeout(timeout))); });
   module.def("open_lease", [](const Database& database, py::handle name, double ttl, py::handle value, bool is_manual,
                               double timeout) {
-    return LeaseOpening(database.open_lease(parse_bytes(name, "name"),
-                                            {.ttl = parse_timeout(ttl, "ttl"),
-                                             .value = std::string(parse_bytes(value, "value")),
-                                             .renew = is_manual ? LeaseRenewal::manual : LeaseRenewal::automatic,
-                                             .timeout = parse_timeout(timeout)}));
+    return start_opening([&](const std::stop_token& /*stop_token*/) {
+      return database.open_lease(parse_bytes(name, "name"),
+                                 {.ttl = parse_timeout(ttl, "ttl"),
+                                  .value = std::string(parse_bytes(value, "value")),
+                                  .renew = is_manual ? LeaseRenewal::manual : LeaseRenewal::automatic,
+                                  .timeout = parse_timeout(timeout)});
+    });
   });
   module.def("revoke_lease", [](const Database& database, py::handle lease_id, double timeout) {
     return wrap_future(
@@ -130,6 +111,11 @@ void define_streams(py::module_& module) {
 }  // namespace
 
 void define_ownership(py::module_& module) {
+  py::class_<Handover>(module, "Handover")
+      .def_property_readonly("operation", &Handover::get_operation)
+      .def("accept", &Handover::accept)
+      .def("interrupt", &Handover::interrupt)
+      .def("cancel", &Handover::cancel);
   define_lease(module);
   define_queries(module);
   define_streams(module);

@@ -55,7 +55,10 @@ async def execute_command(tx: Transaction, actor_id: bytes, words: list[str]) ->
         case ["give", item, recipient] if is_valid_name(item) and is_valid_name(recipient):
             if not await change_item_count(tx, actor_id, item.encode(), -1):
                 return f"refused: the inventory has no {item}"
-            tx.append_row(get_actor_id(recipient) + b"mail/", item.encode())
+            if get_actor_id(recipient) == actor_id:  # A session gets no "written" event for its own commits.
+                await change_item_count(tx, actor_id, item.encode(), 1)
+            else:
+                tx.append_row(get_actor_id(recipient) + b"mail/", item.encode())
             return "ok"
     return "refused: expected list, mint ITEM or give ITEM PLAYER"
 

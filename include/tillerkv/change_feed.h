@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <string>
 #include <string_view>
@@ -72,6 +73,8 @@ class ChangeFeed {
   // transaction_too_old if the log no longer holds the commits after the cursor, and future_version if after_version is
   // not committed. After the last batch, it yields empty last batches.
   Future<ChangeBatch> read_batch(const WatchOptions& options = {.timeout = Timeout::max()}) const;
+  // See Stream::get_batch_sink.
+  std::function<void(ChangeBatch)> get_batch_sink() const;
   // Ends the feed at its cursor.
   void close() const;
 

@@ -99,11 +99,13 @@ struct ClientStatistics {
 // One generation of a client ID. Its commits fail with session_fenced once a newer session has been opened, or its
 // owner lease has ended.
 // A thread-safe handle. Commits may be concurrent: they take effect in the order of their submission, or are aborted.
+// One with a caller-owned sequence therefore waits for the earlier ones, and the later ones wait for it.
 // Destroying its last copy and its transactions closes it in the background.
 //
 // A cached session keeps the rows of its cache_ranges in the client, and pipelines its commits:
 // - Concurrent calls of `run` execute in call order, one function at a time. A function starts when the previous one's
 //   commit has been submitted, and sees its writes. Reads inside cache_ranges need no message.
+// - A read with ReadOptions::snapshot waits for the pending commits, and then goes to the servers.
 // - A call returns when its commit has landed, also if the function has only read or has failed.
 // - After a rejection, that call and all later ones run again, in order. An attempt that is discarded may have seen a
 //   mixed state; whatever it returns is ignored.
@@ -140,6 +142,7 @@ class Session : public TransactionSource<Session> {
 
  private:
   friend TransactionSource;
+  friend client::SessionState;
   Transaction create_transaction(const BeginOptions& options, bool is_run) const;
 
   std::shared_ptr<client::SessionState> state_;
@@ -153,7 +156,7 @@ struct SessionResult {
 struct SessionEvent {
   enum class Kind : std::uint8_t {
     fenced,
-    written,  // Another client may have written to the loaded cache_ranges. The cache includes that write.
+    written,  // Another client may have written to the cache_ranges. Later reads include that write.
   };
 
   Session session;

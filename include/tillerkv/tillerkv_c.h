@@ -115,10 +115,12 @@ const tillerkv_result* tillerkv_get_result(tillerkv_future* future);
 const tillerkv_result* tillerkv_wait_for_result(tillerkv_future* future);
 // Asks the operation to end early with TILLERKV_CANCELLED. Retrieve the result afterwards: it may still be a success,
 // or TILLERKV_UNKNOWN_OUTCOME for a run whose commit is pending. A cancelled read makes its transaction fail.
-// tillerkv_commit, tillerkv_delete_client and tillerkv_open_lease ignore the request.
+// tillerkv_commit, tillerkv_get_outcome, tillerkv_acknowledge_outcomes, tillerkv_delete_client, tillerkv_open_lease and
+// tillerkv_revoke_lease ignore the request. A cancelled close continues in the background.
 void tillerkv_cancel_future(tillerkv_future* future);
 // Must be the last call on `future`. Cancels a watch or another wait. A commit continues, and a failure of it that was
-// never retrieved is written to standard error.
+// never retrieved is written to standard error. A session or a lease that was never retrieved is closed, and such a
+// batch returns to its stream.
 void tillerkv_free_future(tillerkv_future* future);
 
 // Reports completed futures to an event loop.

@@ -70,6 +70,19 @@ class LoopStream : public detail::StreamSource<T>, public std::enable_shared_fro
         });
   }
 
+  void return_batch(Batch batch) final {
+    if (batch.empty()) return;
+    Task task = [self = this->shared_from_this(), batch = std::move(batch)]() mutable {
+      if (self->core_->is_closed()) return;
+      self->restore_batch(std::move(batch));
+      if (self->is_closed_) self->handle_close();
+      self->notify_readers();
+    };
+    // No later read may take a batch first.
+    if (core_->is_on_loop()) return task();
+    core_->post_operation(std::move(task));
+  }
+
   void close() final {
     core_->post_task([self = this->shared_from_this()] {
       if (!std::exchange(self->is_closed_, true)) self->handle_close();
@@ -82,7 +95,8 @@ class LoopStream : public detail::StreamSource<T>, public std::enable_shared_fro
     if (readers_.is_empty() || core_->is_closed() || std::exchange(is_notifying_, true)) return;
     core_->get_delays().schedule_task(core_->get_loop().get_time(), [this, self = this->shared_from_this()] {
       is_notifying_ = false;
-      if (readers_.is_empty()) return;
+      // Closing the core runs this task too, and ends each wait through its timeout.
+      if (readers_.is_empty() || core_->is_closed()) return;
       std::optional<Result<Batch>> batch = is_closed_ ? std::optional(Result<Batch>()) : take_batch();
       if (!batch) return;
       readers_.complete_oldest(*core_, std::move(*batch));
@@ -93,6 +107,9 @@ class LoopStream : public detail::StreamSource<T>, public std::enable_shared_fro
  protected:
   // Returns nothing if the reader must wait.
   virtual std::optional<Result<Batch>> take_batch() = 0;
+  // Undoes the take_batch that has returned `batch`.
+  virtual void restore_batch(Batch batch) = 0;
+  // Is repeated after restore_batch.
   virtual void handle_close() {}
 
   const std::shared_ptr<ClientCore>& get_core() const { return core_; }

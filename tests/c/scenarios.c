@@ -72,6 +72,48 @@ static void check_malformed_tuples(void) {
   }
 }
 
+// Waits until `future` is complete, and frees it without retrieving its result.
+static void free_completed_future(tillerkv_future* future) {
+  tillerkv_notifier* notifier = tillerkv_create_notifier();
+  uint64_t token = 0;
+  if (tillerkv_request_notification(future, notifier, 1)) tillerkv_take_notifications(notifier, &token, 1, true);
+  tillerkv_free_future(future);
+  tillerkv_free_notifier(notifier);
+}
+
+static void check_unretrieved_batch(tillerkv_handle db) {
+  const tillerkv_handle tx = take_number(tillerkv_begin(db, false, 0));
+  assert(tillerkv_set(tx, view_text("feed"), view_text("")) == NULL);
+  const uint64_t version = take_number(tillerkv_commit(tx, NULL, 0));
+  tillerkv_release_handle(tx);
+  const tillerkv_handle feed =
+      take_number(tillerkv_read_changes(db, view_text("feed"), view_text("feee"), version - 1, version));
+  free_completed_future(tillerkv_read_batch(feed, 0));
+  tillerkv_future* read = tillerkv_read_batch(feed, 0);
+  const tillerkv_result* result = tillerkv_wait_for_result(read);
+  assert(result->element_count == 1 && ((const tillerkv_change_batch*)result->elements)->change_count == 1);
+  tillerkv_free_future(read);
+  tillerkv_release_handle(feed);
+}
+
+static void check_unretrieved_claim_and_cancelled_revocation(tillerkv_handle db) {
+  const tillerkv_bytes name = view_text("c-scenarios");
+  tillerkv_future* opening = tillerkv_open_lease(db, name, (tillerkv_lease_options){.ttl = 60000000000});
+  const tillerkv_result* lease = tillerkv_wait_for_result(opening);
+  const tillerkv_session_options options = {.lease = lease->number, .pipeline_depth = 1};
+  free_completed_future(tillerkv_open_session(db, (tillerkv_session_request){.client_id = name}, options));
+  for (size_t owner_count = 1; owner_count > 0;) {
+    tillerkv_future* query = tillerkv_get_owner(db, name, 0);
+    owner_count = tillerkv_wait_for_result(query)->element_count;
+    tillerkv_free_future(query);
+  }
+  tillerkv_future* revocation = tillerkv_revoke_lease(db, ((const tillerkv_lease_record*)lease->elements)->id, 0);
+  tillerkv_cancel_future(revocation);
+  take_number(revocation);
+  tillerkv_release_handle(lease->number);
+  tillerkv_free_future(opening);
+}
+
 // The exit must finish these commits, and report the one that fails.
 static void discard_commits(tillerkv_handle db) {
   for (int index = 0; index < 21; ++index) {
@@ -90,6 +132,8 @@ int main(int argc, char** argv) {
   check_handles(db);
   check_unretrieved_read(db);
   check_malformed_tuples();
+  check_unretrieved_batch(db);
+  check_unretrieved_claim_and_cancelled_revocation(db);
   discard_commits(db);
   return 0;
 }

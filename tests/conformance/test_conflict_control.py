@@ -4,6 +4,7 @@ import itertools
 import random
 
 import pytest
+from local_cluster import wait_until
 
 import tillerkv
 
@@ -61,6 +62,40 @@ def test_only_a_snapshot_read_has_no_conflict(has_conflict, read_name, snapshot)
 @pytest.mark.parametrize("read_name", ["get", "get_range"])
 def test_read_after_a_snapshot_scan_of_the_same_gap_conflicts(has_conflict, read_name):
     assert has_conflict(lambda tx: [tx.get_range(b"k", b"l", snapshot=True), READS[read_name](tx)])
+
+
+@pytest.mark.parametrize("source", ["database", "cached"], indirect=True)
+@pytest.mark.parametrize("key", [b"k1", b"~uncached"])
+def test_snapshot_read_has_no_conflict_beside_other_reads(has_conflict, store_rows, key):
+    def read_both(tx):
+        tx.get(b"own")
+        store_rows({b"~other": b"advances the version"})
+        tx.get(key, snapshot=True)
+
+    assert not has_conflict(read_both, key, lambda tx: tx.get(b"own/other"))
+
+
+@pytest.mark.parametrize("source", ["database", "cached"], indirect=True)
+def test_ordinary_read_after_a_snapshot_read_sees_the_same_state(source, db, store_rows):
+    def read_pair(tx):
+        first_value = tx.get(b"~uncached", snapshot=True)
+        if next(attempt_indexes) == 0:
+            store_rows({b"k1": b"new", b"~uncached": b"new"})
+            if source is not db:
+                wait_until(lambda: source.get_cached_snapshot().get(b"k1"), "the update of the cache")
+        return first_value, tx.get(b"k1")
+
+    attempt_indexes = itertools.count()
+    assert len(set(source.run(read_pair))) == 1
+
+
+@pytest.mark.parametrize("source", ["database", "cached"], indirect=True)
+def test_snapshot_read_is_as_new_as_a_finished_watch(source, store_rows):
+    for value in (b"%d" % index for index in range(20)):
+        watch = source.run(lambda tx: tx.watch(b"k1"))
+        store_rows({b"k1": value})
+        watch.wait()
+        assert source.run(lambda tx: tx.get(b"k1", snapshot=True)) == value
 
 
 @pytest.mark.parametrize("source", ["database", "cached"], indirect=True)

@@ -1,7 +1,10 @@
+import concurrent.futures
 import signal
+import threading
 import time
 
 import pytest
+from local_cluster import wait_until
 
 import tillerkv
 
@@ -10,6 +13,10 @@ EXPIRING_TIMEOUT = 0.2
 LONG_TTL = 60.0
 # For tests that outlast a TTL. A renewed lease survives a process that is descheduled for a second.
 SHORT_TTL = 3.0
+# C++ and Go yield whole batches.
+for_libraries_that_yield_elements = pytest.mark.parametrize(
+    "library", ["python", "asyncio", "nodejs", pytest.param("dotnet", marks=pytest.mark.dotnet)], indirect=True
+)
 
 
 def set_value(source, key):
@@ -132,6 +139,15 @@ def test_open_sessions_yields_a_result_for_each_id(db, lease, other_db, other_le
     assert list(db.open_sessions({})) == []
 
 
+@for_libraries_that_yield_elements
+def test_closing_open_sessions_releases_the_sessions_that_it_has_not_yielded(db, lease, client_id):
+    results = db.open_sessions({b"%s/%d" % (client_id, index): [] for index in range(100)}, lease=lease)
+    wait_until(lambda: len(db.list_sessions(lease.id)) == 100, "the claims")
+    name, session = next(results)
+    results.close()
+    wait_until(lambda: db.list_sessions(lease.id) == [name], "the release of the other sessions")
+
+
 def test_events_report_writes_of_others_and_fences(db, lease, other_db, client_id):
     session = db.open_session(client_id, cache_ranges=[(b"a", b"b")], lease=lease)
     unowned = db.open_session(client_id + b"/unowned")
@@ -145,6 +161,57 @@ def test_events_report_writes_of_others_and_fences(db, lease, other_db, client_i
     other_db.open_session(client_id)
     other_db.open_session(unowned.client_id)
     assert describe_events(events, 2) == [(client_id, "fenced"), (unowned.client_id, "fenced")]
+
+
+def test_range_that_does_not_fit_in_the_cache_has_events(db, connect, shared_cluster, client_id):
+    db.run(lambda tx: tx.set(b"a/large", bytes(100_000)))
+    database = connect(shared_cluster.addresses, cache_memory_bytes=10_000)
+    session = database.open_session(client_id, cache_ranges=[(b"a", b"b")])
+    events = database.read_session_events(30)
+    # A timer that loaded the range again would take longer for this many events.
+    for _ in range(10):
+        set_value(db, b"a/mail")
+        assert describe_events(events, 1) == [(client_id, "written")]
+    with pytest.raises(tillerkv.UnavailableError):
+        session.get_cached_snapshot()
+
+
+def test_closing_a_lease_waits_for_all_calls_although_the_last_one_times_out(db, lease, client_id):
+    def wait_and_write(tx):
+        assert is_released.wait(60)
+        tx.set(b"key", b"")
+
+    is_released = threading.Event()
+    session = db.open_session(client_id, cache_ranges=[(b"a", b"z")], lease=lease)
+    first_call, last_call = session.submit(wait_and_write, 60), session.submit(wait_and_write, 0.5)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        closing = executor.submit(lease.close)
+        assert isinstance(last_call.exception(60), tillerkv.RequestTimeoutError)
+        assert not concurrent.futures.wait([closing], EXPIRING_TIMEOUT).done
+        is_released.set()
+    assert (first_call.result(60), closing.result()) == (None, None)
+
+
+@for_libraries_that_yield_elements
+def test_waiting_reader_gets_the_events_that_another_one_leaves(db, lease, client_id):
+    def read_all_events(events):
+        for session, _ in events:
+            names.append(session.client_id)
+
+    sessions = dict(db.open_sessions({b"%s/%d" % (client_id, index): [] for index in range(50)}, lease=lease))
+    names, first_events, second_events = [], db.read_session_events(), db.read_session_events()
+    with concurrent.futures.ThreadPoolExecutor(2) as executor:
+        # The oldest reader receives the batch. The waits only make that order likely.
+        first_read = executor.submit(lambda: names.append(next(first_events)[0].client_id))
+        concurrent.futures.wait([first_read], EXPIRING_TIMEOUT)
+        concurrent.futures.wait([executor.submit(read_all_events, second_events)], EXPIRING_TIMEOUT)
+        try:
+            lease.close()
+            wait_until(lambda: len(names) >= len(sessions), "all events")
+        finally:
+            first_events.close()
+            second_events.close()
+    assert sorted(names) == sorted(sessions)
 
 
 def test_invalid_arguments_are_refused(db, other_lease, client_id):

@@ -110,6 +110,12 @@ def test_arcade_actor_cannot_give_an_item_that_an_operator_removed(db, start_eng
     assert read_rows(db, b"arcade/bob/") == []
 
 
+def test_arcade_player_keeps_a_gift_to_itself(start_engine):
+    engine = start_engine()
+    replies = [engine.call("alice", command) for command in ("mint sword", "give sword alice", "list")]
+    assert replies == ["ok", "ok", 'ok {"sword": 1}']
+
+
 def test_arcade_actor_executes_pipelined_commands_in_order(db, start_engine):
     engine = start_engine()
     for command in ["mint sword", "give sword bob", "give sword bob"] * 100:

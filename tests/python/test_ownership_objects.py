@@ -1,6 +1,7 @@
 """The Python objects of owner leases, beyond what all clients share."""
 
 import asyncio
+import gc
 
 import pytest
 from local_cluster import wait_until
@@ -75,3 +76,39 @@ def test_wrong_types_are_refused(db, client_id):
         db.open_sessions([client_id])
     with pytest.raises(tillerkv.InvalidArgumentError, match="renew must be"):
         db.open_lease(client_id, renew="manually")
+
+
+def test_events_of_a_cancelled_reader_go_to_the_next_stream(shared_cluster, client_id):
+    async def replace_reader():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as db:
+            async with await db.open_lease(client_id, ttl=60) as lease:
+                session = await db.open_session(client_id, lease=lease)
+                old_events = db.read_session_events()
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(anext(old_events), 0.05)
+            assert await anext(db.read_session_events(30)) == (session, "fenced")
+
+    asyncio.run(replace_reader())
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_claim_that_lands_before_its_cancellation_is_released(db, shared_cluster, client_id, is_bulk):
+    async def cancel_claim():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as engine:
+            lease = await engine.open_lease(client_id, ttl=60)
+            with shared_cluster.pause_servers(shared_cluster.get_table_addresses()):
+                if is_bulk:
+                    claim = asyncio.ensure_future(anext(engine.open_sessions({client_id: []}, lease=lease)))
+                else:
+                    claim = asyncio.ensure_future(engine.open_session(client_id, lease=lease))
+                await asyncio.sleep(0)
+            # These calls block the event loop, so the task cannot receive its result.
+            wait_until(lambda: db.get_owner(client_id), "the claim")
+            db.snapshot()
+            claim.cancel()
+            await asyncio.wait([claim])
+            del claim
+            gc.collect()
+            wait_until(lambda: db.get_owner(client_id) is None, "the release")
+
+    asyncio.run(cancel_claim())

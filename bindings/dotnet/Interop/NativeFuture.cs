@@ -31,13 +31,17 @@ internal readonly record struct NativeFuture(nint Pointer)
     /// <summary>Yields the operation's own result, also after a cancellation.</summary>
     public async Task<T> TakeResultAsync<T>(Func<NativeResult, T> convert, CancellationToken cancellationToken)
     {
-        if (!IsComplete())
-        {
-            using var registration = cancellationToken.UnsafeRegister(
-                future => tillerkv_cancel_future((NativeFuture)future!), this);
-            await Notifier.RequestNotification(this).ConfigureAwait(false);
-        }
+        await WaitAsync(cancellationToken).ConfigureAwait(false);
         return TakeResult(convert, cancellationToken);
+    }
+
+    /// <summary>Ends when the future is complete. The token only cancels its operation.</summary>
+    public async Task WaitAsync(CancellationToken cancellationToken)
+    {
+        if (IsComplete()) return;
+        using var registration = cancellationToken.UnsafeRegister(
+            future => tillerkv_cancel_future((NativeFuture)future!), this);
+        await Notifier.RequestNotification(this).ConfigureAwait(false);
     }
 
     public Task<ulong> TakeNumberAsync(CancellationToken cancellationToken) =>

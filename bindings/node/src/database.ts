@@ -9,7 +9,7 @@ import { trackCall } from "./exit_report";
 import { type Handle, native, type SessionArguments } from "./native";
 import { OwnerLease, waitForWatch } from "./owner_lease";
 import { RunRecord } from "./run_record";
-import { convertElements, Stream } from "./stream";
+import { convertElements, ElementBuffer, Stream } from "./stream";
 import { Snapshot, Transaction, type Watch } from "./transaction";
 import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
 import type { LeaseOptions, LeaseRecord, ListSessionsOptions, OpenSessionsOptions, SessionEventKind } from "./types";
@@ -210,7 +210,7 @@ class SessionTable {
     if (!this.sessions.get(key)?.deref()) this.sessions.delete(key);
   });
   /** Received and not yet yielded. The next stream continues with those that a closed one has left. */
-  readonly events: [Session, SessionEventKind][] = [];
+  readonly events = new ElementBuffer<[Session, SessionEventKind]>();
 
   wrapSession(handle: Handle): Session {
     const session = new Session(handle, native.hasCacheRanges(handle));

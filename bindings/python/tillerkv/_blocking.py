@@ -293,15 +293,13 @@ class Stream(_ownership.StreamBase[_T]):
         return self
 
     def __next__(self) -> _T:
-        if not self._elements:
-            try:
-                self._finish_read(wait_for(self._start_read()))
-            except Error:
-                self._finish_read([])
-                raise
-        if not self._elements:
-            raise StopIteration
-        return self._convert(self._elements.popleft())
+        while not self._is_closed:
+            if (element := self._take_element()) is not None:
+                return element
+            with self._start_read() as read:
+                if not self._finish_read(read, wait_for(read.operation)) and not self._buffer.elements:
+                    break
+        raise StopIteration
 
 
 class ChangeFeed(ChangeFeedBase):
@@ -412,10 +410,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
             client_id, timeout, ranges, pipeline_depth, _ownership.get_native_lease(lease), expected_owner
         )
         try:
-            session = wait_for(opening.operation)
+            session = self._sessions.wrap_session(wait_for(opening.operation))
+            opening.accept()
+            return session
         finally:
             opening.cancel()
-        return self._sessions.wrap_session(session)
 
     def open_sessions(
         self,
@@ -453,13 +452,13 @@ class Database(_TransactionSource, _common.DatabaseBase):
         """Ends an older lease of that name. The new one ends after `ttl` seconds without a renewal."""
         opening = _native.open_lease(self._database, name, ttl, value, _ownership.is_manual_renewal(renew), timeout)
         try:
-            lease = wait_for(opening.operation)
+            lease = OwnerLease(self._database, wait_for(opening.operation))
             if renew == "manual":
-                manual_leases.add(lease)
-            return OwnerLease(self._database, lease)
-        except BaseException:
+                manual_leases.add(lease._lease)
+            opening.accept()
+            return lease
+        finally:
             opening.cancel()
-            raise
 
     def revoke_lease(self, lease_id: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Ends the lease, if it is live."""

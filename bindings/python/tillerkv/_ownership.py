@@ -1,13 +1,14 @@
 """What the blocking and the asyncio interface share for owner leases, `open_sessions` and session events."""
 
 import collections
+import contextlib
 import sys
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _common, _native
-from ._errors import Error, InvalidArgumentError, create_error
+from ._errors import Error, InvalidArgumentError, WatchCancelledError, create_error
 
 _T = TypeVar("_T")
 _Session = TypeVar("_Session")
@@ -42,8 +43,21 @@ class OwnerLeaseBase:
         self._lease.renew()
 
 
+class ElementBuffer:
+    """The elements that readers have received and not yet yielded."""
+
+    def __init__(self) -> None:
+        self.elements: collections.deque[Any] = collections.deque()
+        self.pending_reads: set[_native.Handover[list[Any]]] = set()
+
+    def interrupt_reads(self) -> None:
+        """The reader that has received the elements may never take them."""
+        for read in self.pending_reads.copy() if self.elements else ():
+            read.interrupt()
+
+
 class StreamBase(Generic[_T]):
-    """Has one reader at a time. A timeout or a cancellation of that reader loses no element."""
+    """A timeout or a cancellation of a reader loses no element."""
 
     def __init__(
         self,
@@ -51,33 +65,55 @@ class StreamBase(Generic[_T]):
         stream: _native.Stream,
         timeout: float,
         convert: Callable[[Any], _T],
-        elements: collections.deque[Any] | None = None,
+        shared_buffer: ElementBuffer | None = None,
     ) -> None:
         self._database = database
         self._stream = stream
         self._timeout = timeout
         self._convert = convert
-        self._elements: collections.deque[Any] = collections.deque() if elements is None else elements
-        self._owns_elements = elements is None
-        self._read: _native.Operation[list[Any]] | None = None
+        self._buffer = shared_buffer or ElementBuffer()
+        self._owns_buffer = shared_buffer is None
+        self._is_closed = False
 
-    def _start_read(self) -> "_native.Operation[list[Any]]":
-        self._read = self._read or self._stream.read_batch(self._timeout)
-        return self._read
+    def _take_element(self) -> _T | None:
+        try:
+            element = self._buffer.elements.popleft()
+        except IndexError:
+            return None
+        return self._convert(element)
 
-    def _finish_read(self, batch: list[Any]) -> None:
-        self._read = None
-        self._elements.extend(batch)
+    @contextlib.contextmanager
+    def _start_read(self) -> Iterator["_native.Handover[list[Any]]"]:
+        """The block may also end because the buffer has elements. Only `_finish_read` keeps the batch."""
+        read = self._stream.read_batch(self._timeout)
+        try:
+            self._buffer.pending_reads.add(read)
+            self._buffer.interrupt_reads()
+            yield read
+        except WatchCancelledError:
+            pass
+        finally:
+            read.cancel()
+            self._buffer.pending_reads.discard(read)
+            self._buffer.interrupt_reads()
+
+    def _finish_read(self, read: "_native.Handover[list[Any]]", batch: list[Any]) -> bool:
+        """Returns False at the end of the stream."""
+        self._buffer.elements.extend(batch)
+        read.accept()
+        if self._is_closed:
+            self.close()
+        return bool(batch)
 
     def close(self) -> None:
         """Ends the iteration, also for a reader that is waiting. Dropping the last reference does the same."""
+        self._is_closed = True
         self._stream.close()
-        self._read = None
-        unread, self._elements = self._elements, collections.deque()
-        for element in unread if self._owns_elements else ():
-            # A result of `open_sessions`, whose claim would otherwise have no session.
-            if isinstance(element[-1], _native.Session):
-                element[-1].close(_common.DEFAULT_TIMEOUT)
+        with contextlib.suppress(IndexError):
+            while self._owns_buffer:
+                # A result of `open_sessions`, whose claim would otherwise have no session.
+                if isinstance(session := self._buffer.elements.popleft()[-1], _native.Session):
+                    session.close(_common.DEFAULT_TIMEOUT)
 
     def __del__(self) -> None:
         if not sys.is_finalizing():
@@ -96,8 +132,8 @@ class SessionTable(Generic[_Session]):
     def __init__(self, create_session: Callable[[_native.Session], _Session]) -> None:
         self._create_session = create_session
         self._sessions: weakref.WeakValueDictionary[tuple[bytes, int], _Session] = weakref.WeakValueDictionary()
-        # Received and not yet yielded. The next iterator continues with those that an abandoned one has left.
-        self.events: collections.deque[Any] = collections.deque()
+        # Other iterators continue with the events that an abandoned one has left.
+        self.events = ElementBuffer()
 
     def wrap_session(self, session: _native.Session) -> _Session:
         key = session.get_client_id(), session.get_generation()

@@ -532,15 +532,13 @@ class Stream(_ownership.StreamBase[_T]):
         return self
 
     async def __anext__(self) -> _T:
-        if not self._elements:
-            try:
-                self._finish_read(await _wait_for(self._start_read()))
-            except Error:
-                self._finish_read([])
-                raise
-        if not self._elements:
-            raise StopAsyncIteration
-        return self._convert(self._elements.popleft())
+        while not self._is_closed:
+            if (element := self._take_element()) is not None:
+                return element
+            with self._start_read() as read:
+                if not self._finish_read(read, await _wait_for(read.operation)) and not self._buffer.elements:
+                    break
+        raise StopAsyncIteration
 
 
 class ChangeFeed(ChangeFeedBase):
@@ -628,10 +626,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
             client_id, timeout, ranges, pipeline_depth, _ownership.get_native_lease(lease), expected_owner
         )
         try:
-            session = await _wait_for(opening.operation)
+            session = self._sessions.wrap_session(await _wait_for(opening.operation))
+            opening.accept()
+            return session
         finally:
             opening.cancel()
-        return self._sessions.wrap_session(session)
 
     def open_sessions(
         self,
@@ -660,10 +659,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
     ) -> OwnerLease:
         opening = _native.open_lease(self._database, name, ttl, value, _ownership.is_manual_renewal(renew), timeout)
         try:
-            return OwnerLease(self._database, await _wait_for(opening.operation))
-        except BaseException:
+            lease = OwnerLease(self._database, await _wait_for(opening.operation))
+            opening.accept()
+            return lease
+        finally:
             opening.cancel()
-            raise
 
     async def revoke_lease(self, lease_id: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         await _wait_for(_native.revoke_lease(self._database, lease_id, timeout))

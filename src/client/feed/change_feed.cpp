@@ -1,5 +1,7 @@
 #include "tillerkv/change_feed.h"
 
+#include <algorithm>
+
 #include "client/feed/log_page.h"
 #include "client/loop_stream.h"
 #include "protocol/validation.h"
@@ -47,6 +49,14 @@ class ChangeFeed::Source final : public client::LoopStream<ChangeBatch> {
     }
     if (!is_requesting_ && !has_ended()) send_request(encode_log_query(query_), &Source::handle_page);
     return result;
+  }
+
+  void restore_batch(Batch batches) override {
+    std::vector<Change>& changes = batches.front().changes;
+    if (changes.empty()) return;
+    yielded_version_ = std::min<Version>(yielded_version_, changes.front().version - 1);
+    changes_.insert(std::ranges::lower_bound(changes_, changes.front().version, {}, &Change::version),
+                    std::move_iterator(changes.begin()), std::move_iterator(changes.end()));
   }
 
   void handle_close() override {
@@ -119,6 +129,14 @@ ChangeFeed::ChangeFeed(const std::shared_ptr<Source>& source)
 Future<ChangeBatch> ChangeFeed::read_batch(const WatchOptions& options) const {
   // Unlike source_, this reference does not keep the feed open.
   return Source::read_changes(std::static_pointer_cast<Source>(source_->shared_from_this()), options);
+}
+
+std::function<void(ChangeBatch)> ChangeFeed::get_batch_sink() const {
+  return [source = source_->shared_from_this()](ChangeBatch batch) {
+    std::vector<ChangeBatch> batches;
+    batches.push_back(std::move(batch));
+    source->return_batch(std::move(batches));
+  };
 }
 
 void ChangeFeed::close() const { source_->close(); }

@@ -64,12 +64,16 @@ void LeaseHolder::watch_for_end(const std::shared_ptr<LeaseState>& lease, const 
 }
 
 Future<void> LeaseHolder::end_lease(std::uint64_t lease_id, Instant deadline) {
-  if (const auto held = leases_.find(lease_id); held != leases_.end()) renewer_.remove_lease(held->second->token);
+  const auto held = leases_.find(lease_id);
+  const bool is_held = held != leases_.end();
+  if (is_held) renewer_.remove_lease(held->second->token);
   proto::Message message;
   message.mutable_commit_request()->set_kind(proto::CommitRequest::END_LEASE);
   message.mutable_commit_request()->mutable_ownership()->set_lease_id(lease_id);
   const std::shared_ptr<ClientCore> core = owner_.lock();
   Result<proto::Message> reply = co_await send_request(core, std::move(message), deadline);
+  // Without renewals, the lease ends even if no copy of the request has left.
+  if (!reply && is_held) reply.error().is_retryable = false;
   if (!reply) co_return std::unexpected(std::move(reply.error()));
   handle_lease_end(lease_id);
   co_return {};
@@ -80,11 +84,13 @@ Future<void> LeaseHolder::close_lease(std::uint64_t lease_id, Timeout timeout) {
   const Instant limit = core->compute_deadline(timeout);
   if (const auto held = leases_.find(lease_id); held != leases_.end())
     renewer_.require_calls(held->second->token, nullptr);
-  std::vector<std::function<bool()>> call_checks;  // Each is true while an earlier call of one session is unfinished.
+  std::vector<std::function<bool()>> call_checks;  // Each is true while some earlier call is unfinished.
   for (const std::shared_ptr<SessionState>& session : core->get_sessions().list_sessions()) {
     if (session->entry->lease_id != lease_id) continue;
-    if (const auto call = session->is_cached ? session->entry->pipeline->get_last_call() : nullptr) {
-      call_checks.emplace_back([call] { return call->stage != PipelineCall::Stage::returned; });
+    if (session->is_cached) {
+      for (const SessionPipeline::CallPointer& call : session->entry->pipeline->list_unfinished_calls()) {
+        call_checks.emplace_back([call] { return call->stage != PipelineCall::Stage::returned; });
+      }
     } else if (const std::optional<Instant> deadline = session->runs.get_last_deadline()) {
       call_checks.emplace_back([session, deadline] { return session->runs.has_call_due_by(*deadline); });
     }

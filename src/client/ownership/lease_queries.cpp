@@ -143,12 +143,13 @@ class LeaseWatch final : public LoopStream<LeaseRecord> {
     return std::nullopt;
   }
 
+  void restore_batch(Batch batch) override { records_.insert(records_.begin(), batch.begin(), batch.end()); }
   void handle_close() override { stop_source_.request_stop(); }
 
   void handle_listing(Result<LeaseListing> listing) {
     if (get_core()->is_closed()) return;
     if (listing) {
-      records_ = std::move(listing->records);
+      std::ranges::move(listing->records, std::back_inserter(records_));
       head_row_ = std::move(listing->head_row);
     } else if (!listing.error().is_retryable) {
       error_ = std::move(listing.error());
@@ -170,14 +171,17 @@ class LeaseWatch final : public LoopStream<LeaseRecord> {
 }  // namespace
 
 Future<proto::Message> send_request(const std::shared_ptr<ClientCore>& core, proto::Message message, Instant deadline) {
-  return core->start_operation<proto::Message>(
-      [core, message = std::move(message), deadline](Promise<proto::Message> promise) mutable {
-        core->get_dispatcher().submit_request(
-            std::move(message), deadline, [promise = std::move(promise)](Response& response) {
-              if (response.error) return promise.set_result(std::unexpected(classify_unapplied_error(*response.error)));
-              promise.set_result(std::move(*response.reply));
-            });
-      });
+  return core->start_operation<proto::Message>([core, message = std::move(message),
+                                                deadline](Promise<proto::Message> promise) mutable {
+    core->get_dispatcher().submit_request(
+        std::move(message), deadline, [promise = std::move(promise)](Response& response) {
+          if (!response.error) return promise.set_result(std::move(*response.reply));
+          // A request that opens or ends a lease may still take effect.
+          const bool may_take_effect = response.may_have_committed && response.request.commit_request().has_ownership();
+          promise.set_result(
+              std::unexpected(may_take_effect ? *response.error : classify_unapplied_error(*response.error)));
+        });
+  });
 }
 
 Future<std::vector<LeaseRecord>> list_leases(std::shared_ptr<ClientCore> core, Instant deadline) {

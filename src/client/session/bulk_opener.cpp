@@ -39,7 +39,11 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
       opener.finish_opening(start_time, result.has_value());
       add_result(request, std::move(result));
     };
-    open_session({.core = get_core(), .deadline = deadline_, .callback = std::move(finish_opening), .is_in_bulk = true},
+    open_session({.core = get_core(),
+                  .deadline = deadline_,
+                  .callback = std::move(finish_opening),
+                  .stop_token = stop_source_.get_token(),
+                  .is_in_bulk = true},
                  request.client_id, std::move(request.cache_ranges), options_);
   }
 
@@ -59,7 +63,13 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
     return batch;
   }
 
+  void restore_batch(Batch batch) override {
+    results_.insert(results_.begin(), std::move_iterator(batch.begin()), std::move_iterator(batch.end()));
+  }
+
   void handle_close() override {
+    // An opening that continued could fence a session that the application opens next.
+    stop_source_.request_stop();
     for (const SessionResult& result : std::exchange(results_, {})) {
       if (result.session) std::ignore = result.session->close();
     }
@@ -71,6 +81,7 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
   std::size_t started_count_ = 0;
   std::size_t finished_count_ = 0;
   std::deque<SessionResult> results_;
+  std::stop_source stop_source_;
 };
 
 void BulkOpener::add_call(std::shared_ptr<Call> call) {

@@ -22,12 +22,16 @@ void CommitQueue::add_task(Task task, DelayQueue& delays) {
 }
 
 void CommitQueue::send_ready_commits(DelayQueue& delays) {
+  // Commits that fail at once would otherwise recurse without bound.
+  if (std::exchange(is_sending_, true)) return;
   while (!entries_.empty() && entries_.front()->is_ready) {
-    const std::shared_ptr<Entry> entry = std::move(entries_.front());
+    const std::shared_ptr<Entry> entry = entries_.front();
+    if (entry->send_commit && entry->check_predecessors && !entry->check_predecessors()) break;
     entries_.pop_front();
     delays.cancel_task(entry->timeout);
     if (entry->send_commit) std::exchange(entry->send_commit, nullptr)();
   }
+  is_sending_ = false;
 }
 
 }  // namespace tillerkv::client

@@ -112,12 +112,13 @@ void SessionCache::prune_overlay() {
   while (const WriteOverlay::Commit* commit = overlay_.get_oldest_landed()) {
     for (std::size_t index = commit->first_range_index; index < ranges_.size(); ++index) {
       Range& range = ranges_[index];
-      const bool is_usable = range.rows->is_usable();
-      if (range.min_version >= commit->version || (is_usable && range.rows->get_version() >= commit->version) ||
+      // A commit stays until its writes have arrived, which would otherwise seem to be those of another client.
+      const bool is_following = range.rows->is_following_writes();
+      if (range.min_version >= commit->version || (is_following && range.rows->get_version() >= commit->version) ||
           (index > commit->first_range_index && !may_write_to_range(commit->mutations, range.rows->get_bounds()))) {
         continue;
       }
-      if (is_usable && overlay_.get_landed_bytes() <= kMaxLandedBytes) return;
+      if (is_following && overlay_.get_landed_bytes() <= kMaxLandedBytes) return;
       range.min_version = commit->version;
     }
     if (commit->first_range_index < ranges_.size()) raise_min_snapshot_version(commit->version);

@@ -8,6 +8,8 @@
 //   R4    After a rejection, a range that is behind the reply's version is read from the servers, without a reload
 //         (I15).
 //   R5    A cached snapshot has all ranges at one version, plus the commits that could have run directly after it.
+//   R6    A read without conflicts is not validated, so it trusts neither the overlay nor a range. It waits for the
+//         pending writes, and reads the servers at one version. The attempt's other reads name no later version.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

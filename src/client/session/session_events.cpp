@@ -1,5 +1,7 @@
 #include "client/session/session_events.h"
 
+#include <ranges>
+
 #include "client/ownership/ownership_monitor.h"
 #include "client/session/fence_watch.h"
 #include "client/session/session_pipeline.h"
@@ -20,6 +22,8 @@ class SessionEventStream final : public LoopStream<SessionEvent> {
     if (events.empty()) return std::nullopt;
     return events;
   }
+
+  void restore_batch(Batch batch) override { get_core()->get_session_services().events.restore_events(batch); }
 };
 
 }  // namespace
@@ -42,6 +46,19 @@ void SessionEvents::add_event(SessionRegistry::Entry& entry, SessionEvent::Kind 
     pruned_event_count_ = events_.size();
   }
   events_.push_back({entry.state, kind});
+  notify_readers();
+}
+
+void SessionEvents::restore_events(const std::vector<SessionEvent>& events) {
+  for (const SessionEvent& event : std::views::reverse(events)) {
+    SessionRegistry::Entry& entry = *SessionState::get_state(event.session)->entry;
+    if (!std::exchange(entry.has_event[std::to_underlying(event.kind)], true))
+      events_.push_front({entry.state, event.kind});
+  }
+  notify_readers();
+}
+
+void SessionEvents::notify_readers() {
   for (const auto& weak_reader : readers_) {
     if (const auto reader = weak_reader.lock()) reader->notify_readers();
   }

@@ -21,6 +21,8 @@ class SessionEvents {
   // Does nothing if the session has such an event already.
   void add_event(SessionRegistry::Entry& entry, SessionEvent::Kind kind);
   std::vector<SessionEvent> take_events();
+  // Undoes take_events, for any reader.
+  void restore_events(const std::vector<SessionEvent>& events);
   // The first reader starts the detection of fences, which costs the servers a subscription or a watch.
   void add_reader(const std::shared_ptr<LoopStream<SessionEvent>>& reader);
   void handle_lease_end(std::uint64_t lease_id);
@@ -32,6 +34,7 @@ class SessionEvents {
     SessionEvent::Kind kind;
   };
 
+  void notify_readers();
   void detect_fence(const std::shared_ptr<SessionState>& session);
 
   ClientCore& core_;

@@ -80,7 +80,7 @@ void SessionPipeline::handle_range_change(CachedRange& range) {
   if (!running_call_) cache_.prune_overlay();
   if (!snapshot_requests_.empty()) return complete_ready_snapshots();
   // Until its event is read or a call arrives, further writes change nothing in an idle session.
-  if (has_foreign_write && !loaded_task_ && !get_last_call() && pending_commits_.empty() &&
+  if (has_foreign_write && !loaded_task_ && !has_unfinished_calls() && pending_commits_.empty() &&
       !cache_.get_overlay().get_oldest_landed() && !session_.expired() &&
       entry_->has_event[std::to_underlying(SessionEvent::Kind::written)]) {
     is_paused_ |= RangeCache::pause_listener(range, *this);
@@ -199,11 +199,17 @@ void SessionPipeline::abandon_run(const CallPointer& call) {
   pipeline.advance();
 }
 
-SessionPipeline::CallPointer SessionPipeline::get_last_call() const {
-  for (const Stage stage : {Stage::waiting, Stage::submitted}) {
-    if (const auto& calls = calls_[std::to_underlying(stage)]; !calls.empty()) return calls.back();
+std::vector<SessionPipeline::CallPointer> SessionPipeline::list_unfinished_calls() const {
+  std::vector<CallPointer> unfinished_calls;
+  for (const Stage stage : {Stage::submitted, Stage::waiting}) {
+    const PipelineCall::List& calls = calls_[std::to_underlying(stage)];
+    unfinished_calls.insert(unfinished_calls.end(), calls.begin(), calls.end());
   }
-  return nullptr;
+  return unfinished_calls;
+}
+
+bool SessionPipeline::has_unfinished_calls() const {
+  return !calls_[std::to_underlying(Stage::waiting)].empty() || !calls_[std::to_underlying(Stage::submitted)].empty();
 }
 
 void SessionPipeline::close() {

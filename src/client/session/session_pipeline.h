@@ -65,8 +65,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
 
   // Refuses further calls. Once all have returned, stops resending, frees the cache, and closes the registry entry.
   void close();
-  // The newest call that has not returned, or null. The earlier ones return before it, unless it times out.
-  CallPointer get_last_call() const;
+  // Those that have not returned.
+  std::vector<CallPointer> list_unfinished_calls() const;
   // True once `close` has taken effect.
   bool is_stopped() const { return is_stopped_; }
   // Does whatever has become possible, also by a change to the registry entry.
@@ -100,6 +100,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   void handle_range_load() override;
   void prefetch_state() const override { cache_.prefetch_overlay(); }
   void report_foreign_write();
+  bool has_unfinished_calls() const;
   void schedule_load_timeout(Instant time);
   void add_call(const CallPointer& call);
   // Each of these steps returns false if it has nothing to do.

@@ -74,7 +74,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     subscriber_.cancel_subscriptions(range);
     used_bytes_ -= range.charged_bytes;
     if (range.is_change_queued) *std::ranges::find(changed_ranges_, &range) = nullptr;
-    evicted_ids_.erase({range.evicted_bytes, range.attempt_id});
+    evicted_ids_.erase({range.evicted_bytes, range.suspension_id});
     ranges_.remove_range(range);
     readmit_ranges();
     schedule_step();
@@ -164,13 +164,14 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   void apply_write(RangeState& range, const SubscribedWrite& write) {
     range.listeners.visit_listeners(
         [&](CachedRange::Listener& listener) { listener.handle_range_write(write.version, write.mutation); });
-    range.rows.apply_mutation(write.mutation);
+    if (range.is_usable()) range.rows.apply_mutation(write.mutation);
     range.change_version = std::max(range.change_version, write.version);
     queue_change(range);
   }
 
   void handle_write(RangeState& range, const SubscribedWrite& write) override {
     if (write.version <= range.base_version) return;
+    if (range.is_suspended) return apply_write(range, write);
     if (range.is_usable() && range.subscriptions.size() == 1 && range.is_confirmed()) {
       apply_write(range, write);
     } else if (range.is_usable() || is_safeguard_enabled("cache_writes_during_load")) {
@@ -207,6 +208,10 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     if (const auto entry = waiters_.find(range.attempt_id % RangeTable::kIdStep); entry != waiters_.end()) {
       subscriber_.request_version(range, entry->second.rbegin()->first);
     }
+    if (range.is_suspended) {
+      range.failure_count = 0;
+      return range.listeners.visit_listeners([](CachedRange::Listener& listener) { listener.handle_range_load(); });
+    }
     if (!range.is_usable()) return loader_.enqueue_range(range);
     count_probe("cached_range_resumed");
     range.failure_count = range.stalled_resume_count = 0;
@@ -235,9 +240,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     if (!range.is_usable() && range.load_time <= core_.get_loop().get_time() - kSlowLoadDuration) {
       range.slow_load_count = std::min(range.slow_load_count + 1, kMaxRetryDoublings);
       if (range.slow_load_count >= kMaxSlowLoadCount) {
-        end_attempt(range);
-        set_state(range, State::uncached);
-        return schedule_retry(range, kSlowLoadRetryDelay * (1 << (range.slow_load_count - kMaxSlowLoadCount)));
+        return suspend_range(range, kSlowLoadRetryDelay * (1 << (range.slow_load_count - kMaxSlowLoadCount)));
       }
     }
     if (range.can_resume() && !range.is_confirmed() &&
@@ -292,24 +295,39 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     if (range.bounds.begin >= kSystemKeyBegin) return true;
     count_probe("cached_range_evicted");
     range.evicted_bytes = range.charged_bytes;
+    range.eviction_delay = std::clamp(2 * range.eviction_delay, kMinEvictionDelay, kMaxEvictionDelay);
+    suspend_range(range, range.eviction_delay);
+    evicted_ids_.emplace(range.evicted_bytes, range.suspension_id);
+    return false;
+  }
+
+  // Frees the rows of `range`, and loads them again after `delay`.
+  void suspend_range(RangeState& range, Duration delay) {
     set_state(range, State::uncached);
     end_attempt(range);
-    evicted_ids_.emplace(range.evicted_bytes, range.attempt_id);
-    range.eviction_delay = std::clamp(2 * range.eviction_delay, kMinEvictionDelay, kMaxEvictionDelay);
-    const std::pair entry(range.evicted_bytes, range.attempt_id);
-    core_.get_delays().schedule_task(core_.get_loop().get_time() + range.eviction_delay, [this, entry] {
-      if (core_.is_closed() || evicted_ids_.erase(entry) == 0) return;
-      subscriber_.enqueue_range(*ranges_.find_range(entry.second));
+    range.is_suspended = true;
+    range.suspension_id = range.attempt_id;
+    subscriber_.enqueue_range(range);
+    core_.get_delays().schedule_task(core_.get_loop().get_time() + delay, [this, id = range.suspension_id] {
+      if (core_.is_closed()) return;
+      end_suspension(id);
       schedule_step();
     });
-    return false;
+  }
+
+  void end_suspension(AttemptId suspension_id) {
+    RangeState* range = ranges_.find_slot_range(suspension_id);
+    if (!range || range->suspension_id != suspension_id || !std::exchange(range->is_suspended, false)) return;
+    evicted_ids_.erase({range->evicted_bytes, suspension_id});
+    end_attempt(*range);
+    subscriber_.enqueue_range(*range);
   }
 
   // A range that was evicted during its load may need much more than it had. Doubling bounds the wasted reads.
   void readmit_ranges() {
     std::size_t expected_bytes = used_bytes_;
     while (!evicted_ids_.empty() && (expected_bytes += 2 * evicted_ids_.begin()->first) <= get_load_limit()) {
-      subscriber_.enqueue_range(*ranges_.find_range(evicted_ids_.extract(evicted_ids_.begin()).value().second));
+      end_suspension(evicted_ids_.extract(evicted_ids_.begin()).value().second);
     }
   }
 
@@ -321,7 +339,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   RangeSubscriber subscriber_{core_, ranges_, *this};
   RangeLoader loader_{core_, ranges_, *this};
   std::set<AttemptId> buffering_ids_;                        // Usable ranges with buffered writes.
-  std::set<std::pair<std::size_t, AttemptId>> evicted_ids_;  // By evicted_bytes.
+  std::set<std::pair<std::size_t, AttemptId>> evicted_ids_;  // Of suspensions, by evicted_bytes.
   std::deque<RangeState*> changed_ranges_;                   // Their listeners are to be called. Null: removed.
   std::map<std::uint64_t, std::multimap<Version, CachedRange::Listener*>> waiters_;  // By slot.
   Instant step_time_{};

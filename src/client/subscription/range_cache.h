@@ -30,9 +30,11 @@ class CachedRange {
     // The state of `range` has changed, or writes were applied to it. If only its version advances, this is called
     // only for RangeCache::await_version. It may add and remove ranges.
     virtual void handle_range_change(CachedRange& range) = 0;
-    // These two precede handle_range_change, and must not call the cache. A usable range is about to apply a write.
+    // These two precede handle_range_change, and must not call the cache. A usable range is about to apply a write, or
+    // one that does not fit has been told of it.
     virtual void handle_range_write(Version /*version*/, const Mutation& /*mutation*/) {}
-    // A range has become usable, with rows that it has read.
+    // Writes may have been missed: a range has become usable with rows that it has read, or has subscribed without
+    // rows.
     virtual void handle_range_load() {}
     // A write will follow soon.
     virtual void prefetch_state() const {}
@@ -48,6 +50,8 @@ class CachedRange {
   bool is_usable() const { return get_state() == State::usable; }
   // True if it is uncached, or has lost its subscriptions or rows. Nobody should then wait for its version.
   virtual bool is_interrupted() const = 0;
+  // True if the listeners get the writes after get_version(), which then advances even without rows.
+  virtual bool is_following_writes() const = 0;
   // Start to load what a read needs: this object, and what it points to.
   void prefetch_state() const;
   virtual void prefetch_rows() const = 0;

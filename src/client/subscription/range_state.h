@@ -50,6 +50,8 @@ struct RangeState final : CachedRange {
 
   bool is_interrupted() const override { return is_usable() ? !is_confirmed() : !is_new || state == State::uncached; }
 
+  bool is_following_writes() const override { return is_usable() || (is_suspended && is_confirmed()); }
+
   // The streams advance the version, with no work per range.
   Version get_version() const override {
     if (!is_confirmed()) return base_version;
@@ -96,6 +98,7 @@ struct RangeState final : CachedRange {
   std::string buffered_writes;
   std::size_t charged_bytes = 0;
   std::size_t evicted_bytes = 0;       // What it had reached at its last eviction.
+  AttemptId suspension_id = 0;         // The attempt with which its last suspension began.
   Duration eviction_delay{};           // From its last eviction to its next load.
   Instant subscription_time;           // When `subscriptions` were sent.
   Instant load_time = Instant::max();  // Of the first read of this attempt.
@@ -104,6 +107,7 @@ struct RangeState final : CachedRange {
   std::uint8_t stalled_resume_count = 0;  // Those of the failures that ended a long wait for a resumption.
   std::uint8_t slow_load_count = 0;       // Those of the failures that ended a long load.
   bool is_new = true;                     // It is in its first State::loading.
+  bool is_suspended = false;              // It loads no rows, and subscribes only to notify its listeners.
   bool is_change_queued = false;
 };
 

@@ -44,6 +44,11 @@ void CallTracker::refuse_calls() {
   is_refusing_ = true;
 }
 
+bool CallTracker::is_refusing() const {
+  const std::lock_guard lock(mutex_);
+  return is_refusing_;
+}
+
 std::optional<Instant> CallTracker::get_last_deadline() const {
   const std::lock_guard lock(mutex_);
   return deadlines_.empty() ? std::nullopt : std::optional(*deadlines_.rbegin());

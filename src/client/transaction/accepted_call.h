@@ -25,6 +25,7 @@ class CallTracker {
   std::optional<Position> add_call(Instant deadline, bool is_cleanup = false);
   void remove_call(Position position);
   void refuse_calls();
+  bool is_refusing() const;
   // std::nullopt if no call is unfinished.
   std::optional<Instant> get_last_deadline() const;
   bool has_call_due_by(Instant deadline) const;

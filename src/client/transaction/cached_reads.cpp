@@ -13,15 +13,15 @@ ReadRanges& CachedReads::get_group(const ReadOrigin& origin) {
   return group != groups_.end() ? group->ranges : groups_.emplace_back(origin).ranges;
 }
 
-ReadRanges* CachedReads::record_origin(const ReadOrigin& origin, bool is_snapshot) {
+ReadRanges& CachedReads::record_origin(const ReadOrigin& origin) {
   std::uint64_t& oldest = oldest_origins_[origin.is_sequence ? 1 : 0];
   if (oldest == 0 || origin.number < oldest) oldest = origin.number;
-  if (!unvalidated_group_) unvalidated_group_ = Group{origin};
-  if (unvalidated_group_->origin != origin && !std::exchange(has_several_origins_, true)) {
-    visit_read_ranges(unvalidated_group_->ranges.get_packed(),
-                      [this](const ReadRange& range) { get_group(unvalidated_group_->origin).add_range(range); });
-  }
-  return is_snapshot && !has_several_origins_ ? &unvalidated_group_->ranges : &get_group(origin);
+  return get_group(origin);
+}
+
+void CachedReads::set_snapshot_version(Version version) {
+  snapshot_version_ = version;
+  if (oldest_origins_[0] == 0 || version < oldest_origins_[0]) oldest_origins_[0] = version;
 }
 
 // Like a scan, the range is split around the session's own writes, which would otherwise conflict with it (R2).
@@ -42,7 +42,7 @@ void CachedReads::add_conflict_range(const ReadRange& range) {
   }
 }
 
-ReadDependency CachedReads::read_key(std::string_view key, bool is_snapshot, std::optional<std::string_view>& value) {
+ReadDependency CachedReads::read_key(std::string_view key, std::optional<std::string_view>& value) {
   using Kind = WriteOverlay::Write::Kind;
   const CachedRange* range = cache_.find_range(key);
   const Version row_version = range != nullptr ? range->get_version() : std::numeric_limits<Version>::max();
@@ -51,7 +51,7 @@ ReadDependency CachedReads::read_key(std::string_view key, bool is_snapshot, std
     if (write->kind == Kind::opaque)
       return write->is_pending() ? ReadDependency::pending_commit : ReadDependency::servers;
     value = write->kind == Kind::set ? std::optional(write->value) : std::nullopt;
-    if (ReadRanges* ranges = record_origin(write->get_origin(), is_snapshot)) ranges->add_range({key});
+    record_origin(write->get_origin()).add_range({key});
     return ReadDependency::none;
   }
   if (range == nullptr) return ReadDependency::servers;
@@ -59,7 +59,7 @@ ReadDependency CachedReads::read_key(std::string_view key, bool is_snapshot, std
   // Without the safeguard, the read names the session's last commit, as if the cache could not be behind.
   const bool is_exact = is_safeguard_enabled("cached_read_version");
   const ReadOrigin origin{is_exact ? row_version : std::max(row_version, cache_.get_min_server_version())};
-  if (ReadRanges* ranges = record_origin(origin, is_snapshot)) ranges->add_range({key});
+  record_origin(origin).add_range({key});
   return ReadDependency::none;
 }
 
@@ -86,7 +86,9 @@ void CachedReads::encode_reads(proto::CommitRequest& request) {
   for (Group& group : groups_) {
     std::string& packed = group.ranges.get_packed();
     if (packed.empty()) continue;
-    const ReadOrigin origin = cache_.get_overlay().update_origin(group.origin);
+    ReadOrigin origin = cache_.get_overlay().update_origin(group.origin);
+    // R6: rows from a cache that is ahead must also hold at the version of the reads that are not validated.
+    if (has_snapshot_version() && !origin.is_sequence) origin.number = std::min(origin.number, snapshot_version_);
     if (&group == &groups_.back() && !origin.is_sequence) {
       request.set_snapshot_version(origin.number);
     } else {

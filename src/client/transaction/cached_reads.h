@@ -18,11 +18,13 @@ class CachedReads {
   explicit CachedReads(SessionCache& cache) : cache_(cache) {}
 
   SessionCache& get_cache() const { return cache_; }
-  // Returns where a read at `origin` records its ranges, until the next call. A snapshot read stays unvalidated only
-  // while all reads have one origin, because rows of several origins may form no consistent state.
-  ReadRanges* record_origin(const ReadOrigin& origin, bool is_snapshot);
+  // Returns where a read at `origin` records its ranges, until the next call.
+  ReadRanges& record_origin(const ReadOrigin& origin);
   // Unless the result is a dependency, records the read, and sets `value` until the current task ends.
-  ReadDependency read_key(std::string_view key, bool is_snapshot, std::optional<std::string_view>& value);
+  ReadDependency read_key(std::string_view key, std::optional<std::string_view>& value);
+  // The servers have answered a read without conflicts at `version` (R6).
+  void set_snapshot_version(Version version);
+  bool has_snapshot_version() const { return snapshot_version_ != 0; }
   // Makes `range` conflict with every write that any read so far may have missed.
   void add_conflict_range(const ReadRange& range);
 
@@ -45,8 +47,7 @@ class CachedReads {
   // The lowest version and the lowest sequence that a read has named, or 0.
   std::array<std::uint64_t, 2> oldest_origins_{};
   std::vector<Group> groups_;
-  std::optional<Group> unvalidated_group_;  // Has the origin of the first read.
-  bool has_several_origins_ = false;
+  Version snapshot_version_ = 0;
   bool has_opaque_conflict_range_ = false;
 };
 

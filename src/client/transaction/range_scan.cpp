@@ -13,9 +13,7 @@ constexpr std::uint32_t kMaxGrownRequestLimit = 1 << 16;
 
 // Returns the context in which the reads of a cached session name `origin`.
 ReadContext name_origin(const ReadContext& context, const ReadOrigin& origin) {
-  return {.writes = context.writes,
-          .read_ranges = context.cached_reads->record_origin(origin, context.is_snapshot),
-          .is_snapshot = context.is_snapshot};
+  return {.writes = context.writes, .read_ranges = &context.cached_reads->record_origin(origin)};
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ ReadOperation::ReadOperation(ReadSet reads) : keys_(std::move(reads.packed_keys_
 
 void ReadOperation::start_read(const ReadContext& context) {
   const bool is_snapshot = context_.is_snapshot;
-  context_ = {context.writes, is_snapshot ? nullptr : context.read_ranges, context.cached_reads, is_snapshot};
+  context_ = {context.writes, is_snapshot ? nullptr : context.read_ranges, is_snapshot ? nullptr : context.cached_reads,
+              is_snapshot};
   if (!context.writes) return;
   const std::string all_keys = std::exchange(keys_, {});
   ByteReader reader(all_keys);
@@ -58,7 +59,7 @@ ReadDependency ReadOperation::read_keys_from_cache() {
   for (std::size_t index = 0; !reader.is_at_end(); ++index) {
     const std::string_view key = reader.read_string();
     std::optional<std::string_view> value;
-    const ReadDependency dependency = context_.cached_reads->read_key(key, context_.is_snapshot, value);
+    const ReadDependency dependency = context_.cached_reads->read_key(key, value);
     strongest = std::max(strongest, dependency);
     if (dependency == ReadDependency::none) {
       if (value) prefetch_value(*value);
@@ -113,9 +114,8 @@ Result<void> ReadOperation::merge_reply(const proto::ReadReply& reply) {
   for (; !values.is_at_end() && !keys.is_at_end(); ++answered_key_count_) {
     const std::string_view key = keys.read_string();
     set_value(get_value_index(answered_key_count_), key, read_optional_value(values));
-    ReadRanges* ranges = context_.cached_reads
-                             ? context_.cached_reads->record_origin({reply.version()}, context_.is_snapshot)
-                             : context_.read_ranges;
+    ReadRanges* ranges =
+        context_.cached_reads ? &context_.cached_reads->record_origin({reply.version()}) : context_.read_ranges;
     if (ranges != nullptr) ranges->add_range({key});
   }
   answered_key_bytes_ = keys_.size() - keys.get_remaining().size();

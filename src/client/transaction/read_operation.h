@@ -16,9 +16,12 @@ class ReadOperation {
 
   explicit ReadOperation(ReadSet reads);
 
+  // See ReadOptions.
+  bool is_snapshot() const { return context_.is_snapshot; }
   // Answers what the transaction's own writes determine.
   void start_read(const ReadContext& context);
-  // In a cached session, call this before each fill_request. Answers what the cache and the overlay determine.
+  // In a cached session, call this before each fill_request, unless is_snapshot(). Answers what the cache and the
+  // overlay determine.
   ReadDependency read_from_cache();
   // Adds the next keys and ranges to `request`. Returns false if the result is complete.
   bool fill_request(proto::ReadRequest& request);

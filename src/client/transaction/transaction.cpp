@@ -208,7 +208,7 @@ Future<Version> Transaction::commit(CommitOptions options) const {
   };
   // A repeated call continues while the client is closing, because it may have to report a commit that was sent.
   auto call = std::make_unique<client::AcceptedCall>();
-  Result<void> accepted = state.accept_commit(*call, deadline);
+  Result<void> accepted = state.accept_commit(*call, deadline, is_first_call);
   if (!accepted && is_first_call) state.refuse_commit(std::move(accepted.error()));
   return detail::log_unseen_failure(state.get_core().start_operation<Version, Ordering::ordered>(
       [state = state.shared_from_this(), caller_id = *caller_id, deadline,

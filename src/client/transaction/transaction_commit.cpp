@@ -94,7 +94,9 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     commit_id_ = caller_id;
   }
   commit_callback_ = std::move(callback);
-  if (!has_pending_reads() && (!session_ || session_->waiting_commits.is_empty() || core_->is_closed())) {
+  const std::uint64_t sequence = caller_id ? caller_id->sequence : 0;
+  if (!has_pending_reads() &&
+      (!session_ || core_->is_closed() || (session_->waiting_commits.is_empty() && check_predecessors(sequence)))) {
     return send_commit(std::move(caller_id), deadline);
   }
   Task send_task = [self = shared_from_this(), caller_id = std::move(caller_id), deadline]() mutable {
@@ -104,6 +106,8 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
 
   const std::shared_ptr<CommitQueue> queue(session_, &session_->waiting_commits);
   const auto entry = std::make_shared<CommitQueue::Entry>(std::move(send_task));
+  // send_commit owns this transaction.
+  entry->check_predecessors = [this, sequence] { return check_predecessors(sequence); };
   DelayQueue& delays = core_->get_delays();
   // No callback may run before the entry is in the queue.
   entry->is_ready = !must_wait_for_reads();
@@ -114,6 +118,13 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     });
   }
   CommitQueue::add_entry(queue, entry, delays, deadline);
+}
+
+bool TransactionState::check_predecessors(std::uint64_t sequence) {
+  if (is_session_sequence(sequence) || (sequence == 0 && mutations_.empty())) return true;
+  // The repetition of a commit that has been decided meanwhile only fetches its outcome.
+  if (was_ordered_ && sequence != 0 && !session_->commit_order.is_undecided(sequence)) return true;
+  return CommitOrder::check_predecessors(session_, sequence);
 }
 
 void TransactionState::join_commit(Instant deadline, CommitCallback callback) {
@@ -169,6 +180,11 @@ void TransactionState::write_commit_tokens(std::string_view client_id, std::uint
 }
 
 void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant deadline) {
+  if (session_ && caller_id) {
+    ordered_sequence_ = caller_id->sequence;
+    was_ordered_ = true;
+    if (!is_session_sequence(ordered_sequence_)) session_->commit_order.record_submission(ordered_sequence_);
+  }
   if (Result<void> checked = check_commit_preconditions(); !checked) {
     if (caller_id && is_refusal(checked.error().code)) {
       return finish_commit(make_unknown_outcome(*caller_id, checked.error()));
@@ -198,6 +214,7 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
       return finish_commit(std::unexpected(classify_unapplied_error(std::move(assigned.error()))));
     }
     id = {session_->entry->client_id, request.sequence()};
+    ordered_sequence_ = id.sequence;
   } else {
     id = core_->get_client_ids().acquire_id();
     request.set_delivered_first(1);
@@ -337,7 +354,17 @@ void TransactionState::release_watches(bool is_committed) {
 void TransactionState::finish_commit(const Result<Version>& result) {
   release_watches(result.has_value());
   record_commit_result(result);
+  const std::shared_ptr<SessionState> session = ordered_sequence_ != 0 ? session_ : nullptr;
+  if (session) {
+    using Ending = CommitOrder::Ending;
+    session->commit_order.record_ending(std::exchange(ordered_sequence_, 0),
+                                        result                                              ? Ending::committed
+                                        : is_decided_                                       ? Ending::rejected
+                                        : result.error().code == ErrorCode::unknown_outcome ? Ending::unknown
+                                                                                            : Ending::refused);
+  }
   std::exchange(commit_callback_, nullptr)(result);
+  if (session) session->waiting_commits.send_ready_commits(session->core->get_delays());
 }
 
 }  // namespace tillerkv::client

@@ -224,11 +224,14 @@ void TransactionState::start_read(ReadSet reads, std::size_t mutation_offset, In
   waiting_reads_.push_back(std::move(read));
 }
 
-// The first read chooses the snapshot for the others, unless each names its own version. The index must not change
-// under an active read.
+// The first read chooses the snapshot for the others, unless each names its own version. In a cached session, the first
+// read without conflicts does (R6). The index must not change under an active read.
 bool TransactionState::can_start_read(const PendingRead& read) const {
-  return active_read_count_ == 0 ||
-         ((get_snapshot_version() != 0 || cached_reads_) && read.mutation_offset <= indexed_offset_);
+  if (active_read_count_ == 0) return true;
+  const bool has_version =
+      cached_reads_ ? cached_reads_->has_snapshot_version() || (!read.operation.is_snapshot() && !is_choosing_snapshot_)
+                    : get_snapshot_version() != 0;
+  return has_version && read.mutation_offset <= indexed_offset_;
 }
 
 void TransactionState::activate_read(std::unique_ptr<PendingRead> read) {
@@ -240,6 +243,7 @@ void TransactionState::activate_read(std::unique_ptr<PendingRead> read) {
     indexed_offset_ = read->mutation_offset;
   }
   ++active_read_count_;
+  is_choosing_snapshot_ = read->operation.is_snapshot();
   read->operation.start_read({.writes = writes_.get(),
                               .read_ranges = is_snapshot_ ? nullptr : &read_ranges_,
                               .cached_reads = cached_reads_ ? &*cached_reads_ : nullptr});
@@ -263,7 +267,12 @@ void TransactionState::confirm_version(std::unique_ptr<PendingRead> read) {
 
 void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
   if (discard_error_) return finish_read(std::move(read), std::unexpected(*discard_error_));
-  const ReadDependency dependency = cached_reads_ ? read->operation.read_from_cache() : ReadDependency::servers;
+  ReadDependency dependency = ReadDependency::servers;
+  if (cached_reads_ && !read->operation.is_snapshot()) {
+    dependency = read->operation.read_from_cache();
+  } else if (cached_reads_ && cached_reads_->get_cache().get_overlay().get_newest_pending() != nullptr) {
+    dependency = ReadDependency::pending_commit;
+  }
   if (dependency == ReadDependency::pending_commit) {
     count_probe("read_waits_for_pending_commit");
     return blocked_reads_.push_back(std::move(read));
@@ -309,6 +318,7 @@ void TransactionState::handle_read_response(std::unique_ptr<PendingRead> read, R
     return finish_read(std::move(read), make_error(ErrorCode::protocol_error, "the node read version {} instead of {}",
                                                    reply.version(), requested_version));
   }
+  if (cached_reads_ && read->operation.is_snapshot()) cached_reads_->set_snapshot_version(reply.version());
   if (Result<void> merged = read->operation.merge_reply(reply); !merged) {
     return finish_read(std::move(read), std::unexpected(std::move(merged.error())));
   }

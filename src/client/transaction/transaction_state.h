@@ -103,8 +103,11 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void check_coroutines();
   // Refuses further reads and writes. Returns false if they were refused already.
   bool seal_transaction();
-  Result<void> accept_commit(AcceptedCall& call, Instant deadline) const {
-    return call.accept_call(core_, nullptr, deadline);
+  // A session that is closing refuses only the first call, because a later one may have to report a commit.
+  Result<void> accept_commit(AcceptedCall& call, Instant deadline, bool is_first_call) const {
+    const bool is_tracked = session_ && !session_->is_cached &&
+                            (is_first_call || core_->is_lost_by_fork() || !session_->runs.is_refusing());
+    return call.accept_call(core_, is_tracked ? session_ : nullptr, deadline);
   }
   // Requires seal_transaction(). Makes every later call of start_commit fail with `error`.
   void refuse_commit(Error error);
@@ -164,6 +167,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   Result<void> check_commit_preconditions();
   // Also puts the read ranges in the order that a request needs.
   Result<void> check_size(const TransactionSize& mutation_size);
+  // Requires a session. `sequence` is that of the caller, or 0. See CommitOrder.
+  bool check_predecessors(std::uint64_t sequence);
   // Passes the result of the commit in progress to `callback`, or its state at `deadline`.
   void join_commit(Instant deadline, CommitCallback callback);
   void write_commit_tokens(std::string_view client_id, std::uint64_t sequence);
@@ -223,12 +228,15 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool is_discarded_ = false;  // It may have read the writes of a rejected commit, so it cannot commit.
   // Replaces read_ranges_, unless the attempt reads only from the servers.
   std::optional<CachedReads> cached_reads_;
+  bool is_choosing_snapshot_ = false;                        // The newest active read has no conflicts.
   std::vector<std::unique_ptr<PendingRead>> blocked_reads_;  // Active ones that wait for a pending commit (R3).
 
   std::vector<std::uint64_t> deferred_watch_ids_;
-  CommitCallback commit_callback_;  // Set while a commit is in progress.
-  bool has_submitted_ = false;      // The reads have been given to a commit or validation.
-  bool has_caller_id_ = false;      // The caller has chosen commit_id_.
+  CommitCallback commit_callback_;      // Set while a commit is in progress.
+  std::uint64_t ordered_sequence_ = 0;  // Of that commit, once the session's CommitOrder awaits its ending.
+  bool was_ordered_ = false;            // That has known the caller's sequence.
+  bool has_submitted_ = false;          // The reads have been given to a commit or validation.
+  bool has_caller_id_ = false;          // The caller has chosen commit_id_.
   bool is_decided_ = false;
   bool is_outcome_unknown_ = false;
   bool is_request_pending_ = false;   // send_commit awaits its response.

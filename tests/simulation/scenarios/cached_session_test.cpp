@@ -94,6 +94,43 @@ TEST_F(CachedSessionTest, PipelinedConflictRangesDoNotConflictWithOwnWrites) {
   EXPECT_EQ(get_value(*outside, "own/text"), "ba");
 }
 
+Future<std::string> read_without_conflict(Transaction transaction, std::string key) {
+  const auto value = co_await transaction.get(key, {.snapshot = true});
+  if (!value) co_return std::unexpected(value.error());
+  co_return value->value_or("");
+}
+
+TEST_F(CachedSessionTest, SnapshotReadSeesNoWriteThatIsAbortedAndDiscarded) {
+  start_session();
+  intercept_commits(FrameAction::postpone);
+  const Result<std::string> write = wait_for(start_append("own/gold", "999", 50ms));
+  ASSERT_EQ(get_result_name(write), "unknown_outcome");
+  const Promise<void> resolution;
+  Future<std::string> call = session->run([&](Transaction& transaction) -> Future<std::string> {
+    Future<std::string> read = read_without_conflict(transaction, "own/gold");
+    if (attempt_count++ == 1) std::ignore = co_await resolution.get_future();
+    co_return co_await read;
+  });
+  ASSERT_FALSE(require_value(wait_for(outside->get_outcome("actor", write.error().sequence))).is_committed);
+  require_value(wait_for(outside->acknowledge_outcomes("actor", write.error().sequence)));
+  release_frames();
+  run_for(100ms);
+  resolution.set_result({});
+  EXPECT_EQ(require_value(wait_for(std::move(call))), "");
+}
+
+TEST_F(CachedSessionTest, SnapshotReadIsNoOlderThanWhatItsClientHasSeen) {
+  start_session();
+  intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
+    return frame.get_type() == proto::Message::kSubscriptionReply && frame.service == Service::client;
+  });
+  write_from_outside("own/mail", "sword");
+  ASSERT_EQ(get_value(*database, "own/mail"), "sword");
+  const auto read_mail = [](Transaction& transaction) { return read_without_conflict(transaction, "own/mail"); };
+  EXPECT_EQ(require_value(wait_for(session->run(read_mail))), "sword");
+  release_frames();
+}
+
 TEST_F(CachedSessionTest, CallsReadFromMemoryAndPipelineUpToTheDepth) {
   start_session({.cache_ranges = {{"own/", "own0"}}, .pipeline_depth = 4});
   const auto read_count = count_frames(proto::Message::kReadRequest);

@@ -108,6 +108,77 @@ TEST_F(SessionTest, OvertakenCommitNeverTakesEffect) {
   EXPECT_EQ(get_value(database, "state"), "new");
 }
 
+// A commit of the session "actor" that sets one key.
+struct StateCommit {
+  // `sequence` 0 lets the session assign one.
+  StateCommit(const Session& session, std::uint64_t sequence, std::string_view value) : transaction(session.begin()) {
+    require_value(transaction.set("state", value));
+    if (sequence != 0) options = {.client_id = "actor", .sequence = sequence};
+  }
+
+  Future<Version> start_commit(Timeout timeout = kDefaultTimeout) {
+    options.timeout = timeout;
+    return transaction.commit(options);
+  }
+
+  Transaction transaction;
+  CommitOptions options;
+};
+
+TEST_F(SessionTest, CommitsKeepTheirOrderWhoeverAssignsTheirSequences) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  const Session session = require_value(wait_for(database.open_session("actor")));
+  for (const auto [first_sequence, second_sequence] : {std::pair{1, 2}, {4, 3}, {5, 0}, {0, 6}}) {
+    for (const bool awaits_first_commit : {true, false}) {
+      const int offset = awaits_first_commit ? 0 : 10;
+      SCOPED_TRACE(fmt::format("{}, {}, offset {}", first_sequence, second_sequence, offset));
+      StateCommit first(session, first_sequence == 0 ? 0 : first_sequence + offset, "old");
+      StateCommit second(session, second_sequence == 0 ? 0 : second_sequence + offset, "new");
+      intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) { return is_commit_of(frame, "actor"); });
+      Future<Version> first_commit = first.start_commit(50ms);
+      run_for(awaits_first_commit ? 100ms : 20ms);
+      release_frames();
+      require_value(wait_for(second.start_commit()));
+      ASSERT_EQ(get_result_name(wait_for(std::move(first_commit))), "unknown_outcome");
+      EXPECT_EQ(get_result_name(wait_for(first.start_commit())), "aborted");
+      EXPECT_EQ(get_value(database, "state"), "new");
+    }
+  }
+}
+
+TEST_F(SessionTest, UnknownCommitsWithCallerSequencesCanBeRepeatedInOrder) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  const Session session = require_value(wait_for(database.open_session("actor")));
+  std::array commits{StateCommit(session, 1, "1"), StateCommit(session, 2, "2"), StateCommit(session, 3, "3")};
+  intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
+    return frame.service == Service::client && frame.get_type() == proto::Message::kCommitRequest;
+  });
+  for (StateCommit& commit : commits)
+    ASSERT_EQ(get_result_name(wait_for(commit.start_commit(20ms))), "unknown_outcome");
+  release_frames();
+  EXPECT_TRUE(is_success(wait_for(commits[0].start_commit())));
+  EXPECT_TRUE(is_success(wait_for(commits[2].start_commit())));
+  EXPECT_EQ(get_result_name(wait_for(commits[1].start_commit())), "aborted");
+  EXPECT_EQ(get_value(database, "state"), "3");
+}
+
+TEST_F(SessionTest, CloseOfSessionOrLeaseWaitsForEarlierCommit) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  for (const std::uint64_t sequence : {0, 1, 2}) {
+    const OwnerLease lease = require_value(wait_for(database.open_lease("engine")));
+    const Session session = require_value(wait_for(database.open_session("actor", {.lease = lease})));
+    StateCommit commit(session, sequence, "new");
+    intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) { return is_commit_of(frame, "actor"); });
+    const Future<Version> result = commit.start_commit(200ms);
+    require_value(wait_for(sequence == 2 ? session.close() : lease.close()));
+    EXPECT_TRUE(result.await_ready()) << sequence;
+    release_frames();
+  }
+}
+
 TEST_F(SessionTest, ConflictOfReadOnlyTransactionHasWinningVersion) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Database database = connect_client(get_follower());

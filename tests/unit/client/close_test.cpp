@@ -88,6 +88,19 @@ TEST_F(RunAfterCloseTest, RunEndHasResultOfCall) {
 
 using CloseTest = ClientFixture;
 
+TEST_F(CloseTest, ReadOfLeasesThatIsAboutToStartEndsWithClosed) {
+  const Stream<LeaseRecord> leases = database.watch_leases();
+  scheduler.run_for(100ms);
+  Future<std::vector<LeaseRecord>> read = leases.read_batch();
+  database.close();
+  EXPECT_THAT(wait_for(std::move(read)), HasError(ErrorCode::closed, false));
+}
+
+TEST_F(CloseTest, RevocationThatMayTakeEffectIsNotRetryable) {
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/true, /*count=*/1000);
+  EXPECT_THAT(wait_for(database.revoke_lease(7, 100ms)), HasError(ErrorCode::no_leader, false));
+}
+
 // Closes the sessions before the core, as the owner of a client with its own thread does.
 class SessionClosingOwner : public client::ClientOwner {
  public:
