@@ -27,16 +27,17 @@ class ChangeCollector {
 
   // Takes the layers oldest first, which orders the writes of one version.
   Result<void> add_layer(const RowLayer& layer) {
+    const std::size_t old_write_count = writes_.size();
     layer.visit_cleared_ranges(scan_, [&](std::string_view begin, std::string_view end, Version version) {
-      if (version > scan_.base_version && version <= scan_.last_version) {
-        writes_.push_back(
-            {std::string(std::max(begin, scan_.begin)), version, MutationType::clear_range, std::string(end)});
+      begin = std::max(begin, scan_.begin);
+      if (version > scan_.base_version && version <= scan_.last_version && !is_beyond_limit({begin, version})) {
+        writes_.push_back({std::string(begin), version, MutationType::clear_range, std::string(end)});
       }
     });
     layer_bytes_ = 0;
     previous_delta_.reset();
     RETURN_IF_ERROR(layer.visit_writes(scan_, std::bind_front(&ChangeCollector::add_write, this)));
-    lower_limit();
+    if (writes_.size() > old_write_count) lower_limit();
     return {};
   }
 
