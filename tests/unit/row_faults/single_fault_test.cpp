@@ -110,17 +110,16 @@ TEST_P(SingleFaultTest, KeepsEveryRow) {
 #define FAULT(function, error_number) \
   Fault { #function, error_number, #error_number }
 
-INSTANTIATE_TEST_SUITE_P(FileFunctions, SingleFaultTest,
-                         testing::Values(FAULT(open, EIO), FAULT(open, EDQUOT), FAULT(openat, EMFILE),
-                                         FAULT(pread, EIO), FAULT(pread, kInvertBit), FAULT(fread, EIO),
-                                         FAULT(write, EIO), FAULT(write, ENOSPC), FAULT(fsync, EIO),
-                                         FAULT(fsync, ENOSPC), FAULT(fdatasync, EIO), FAULT(fdatasync, EDQUOT),
-                                         FAULT(stat, EIO), FAULT(lstat, EIO), FAULT(statvfs, EIO),
-                                         FAULT(access, EACCES), FAULT(access, EIO), FAULT(mkdir, ENOSPC),
-                                         FAULT(link, EIO), FAULT(link, ENOSPC), FAULT(rename, EIO),
-                                         FAULT(rename, ENOSPC), FAULT(unlink, EIO), FAULT(remove, EIO),
-                                         FAULT(unlinkat, EIO), FAULT(opendir, EMFILE), FAULT(readdir, EIO)),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    FileFunctions, SingleFaultTest,
+    testing::Values(FAULT(open, EIO), FAULT(open, EDQUOT), FAULT(openat, EMFILE), FAULT(pread, EIO),
+                    FAULT(pread, kInvertBit), FAULT(fread, EIO), FAULT(write, EIO), FAULT(write, ENOSPC),
+                    FAULT(fsync, EIO), FAULT(fsync, ENOSPC), FAULT(fdatasync, EIO), FAULT(fdatasync, EDQUOT),
+                    FAULT(stat, EIO), FAULT(lstat, EIO), FAULT(statvfs, EIO), FAULT(access, EACCES), FAULT(access, EIO),
+                    FAULT(access, EUCLEAN), FAULT(access, ESTALE), FAULT(mkdir, ENOSPC), FAULT(link, EIO),
+                    FAULT(link, ENOSPC), FAULT(rename, EIO), FAULT(rename, ENOSPC), FAULT(unlink, EIO),
+                    FAULT(remove, EIO), FAULT(unlinkat, EIO), FAULT(opendir, EMFILE), FAULT(readdir, EIO)),
+    testing::PrintToStringParamName());
 
 INSTANTIATE_TEST_SUITE_P(Ingestion, SingleFaultTest,
                          testing::Values(Fault{"pread", EIO, "EIO", true}, Fault{"link", EIO, "EIO", true},

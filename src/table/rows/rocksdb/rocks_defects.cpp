@@ -204,6 +204,14 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     return target()->UnlockFile(lock, options, context);
   }
 
+  // RocksDB's own lookup reports some errors as an absent file, and fails an assertion at most others.
+  IOStatus FileExists(const std::string& path, const IOOptions& /*options*/, IODebugContext* /*context*/) override {
+    if (::access(path.c_str(), F_OK) == 0) return IOStatus::OK();
+    const int error_number = errno;
+    if (error_number == ENOENT) return IOStatus::NotFound();
+    return IOStatus::IOError(fmt::format("the lookup of {} failed ({})", path, describe_errno(error_number)));
+  }
+
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* /*context*/) override {
     IOStatus status = create_file(path, options, *file);
