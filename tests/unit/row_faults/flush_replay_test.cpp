@@ -1,5 +1,7 @@
 // A store that has lost its manifest and the mirror opens with every flush, or keeps its tables.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "table/rows/rocksdb/row_database.h"
@@ -248,8 +250,8 @@ TEST_F(FlushReplayTest, UsesSequenceFileOfEarlierRelease) {
   expect_recovered_version(2);
 }
 
-// The compacted flushes without rows hide whether a table is missing before that of the clear_range.
-TEST_F(FlushReplayTest, KeepsFilesClosedAfterCompactionAndClearWithoutRows) {
+// Known issue: the compacted flushes without rows hide whether a table is missing before that of the clear_range.
+TEST_F(FlushReplayTest, ExpectedFailureOpensAfterCompactionAndClearWithoutRows) {
   flush_uncompacted_versions(2);
   compact_all_tables();
   flush_empty_clear(2, /*keeps_history=*/true);
@@ -257,18 +259,20 @@ TEST_F(FlushReplayTest, KeepsFilesClosedAfterCompactionAndClearWithoutRows) {
   fs::remove_all(options_.directory + "/history/2-2.checkpoint");
   truncate_manifests(0);
   const std::set<fs::path> table_paths = list_files(".sst");
-  EXPECT_FALSE(open_store());
+  const bool is_open = open_store().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
   EXPECT_EQ(list_files(".sst"), table_paths);
 }
 
-// Only the manifest has the inputs and the level of a compaction.
-TEST_F(FlushReplayTest, KeepsFilesClosedAfterLostCompactionWithoutHistory) {
+// Known issue: only the manifest has the inputs and the level of a compaction.
+TEST_F(FlushReplayTest, ExpectedFailureOpensAfterLostCompactionWithoutHistory) {
   ASSERT_NO_FATAL_FAILURE(flush_and_compact_versions());
   store_.reset();
   remove_history();
   truncate_manifests(0);
   const std::set<fs::path> table_paths = list_files(".sst");
-  EXPECT_FALSE(open_store());
+  const bool is_open = open_store().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
   EXPECT_EQ(list_files(".sst"), table_paths);
 }
 

@@ -192,14 +192,15 @@ TEST_F(DamagedTableTest, HistoryReplacesCompactedTableWithoutTail) {
   EXPECT_FALSE(store_->get_damage());
 }
 
-// No other file holds the state record, so the version of the remaining rows is unknown.
-TEST_F(DamagedTableTest, KeepsFilesClosedWithoutTailAndItsCopy) {
+// Known issue: no other file holds the state record, so the version of the remaining rows is unknown.
+TEST_F(DamagedTableTest, ExpectedFailureOpensWithoutTailAndItsCopy) {
   reopen_store();
   store_.reset();
   remove_history();
   overwrite_tail(database_path_ / tables_.back().relative_filename, std::min<std::size_t>(tables_.back().size, 4096));
   remove_files("TAIL-");
-  EXPECT_FALSE(make_rocks_row_store_factory(options_)(/*should_erase=*/false));
+  const bool is_open = make_rocks_row_store_factory(options_)(/*should_erase=*/false).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
   for (const auto& table : tables_) EXPECT_EQ(fs::file_size(database_path_ / table.relative_filename), table.size);
 }
 
@@ -212,8 +213,8 @@ TEST_F(DamagedTableTest, KeepsHistoryBesideDamagedTable) {
   EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
 }
 
-// Any key between the neighbors of a damaged block may be a lost row. Each iteration is one replica.
-TEST_F(RowStoreTest, RefusesScanOfKeysThatAreDamagedOnEveryReplica) {
+// Known issue: any key between the neighbors of a damaged block may be a lost row. Each iteration is one replica.
+TEST_F(RowStoreTest, ExpectedFailureScansRowBetweenOverlappingDamagedBlocks) {
   bool has_point_read_succeeded = false;
   bool has_scan_succeeded = false;
   for (const char damaged_key : {'c', 'd'}) {
@@ -244,7 +245,7 @@ TEST_F(RowStoreTest, RefusesScanOfKeysThatAreDamagedOnEveryReplica) {
     has_scan_succeeded |= store_->read_rows(scan_request, version, reply).has_value();
   }
   EXPECT_TRUE(has_point_read_succeeded);
-  EXPECT_FALSE(has_scan_succeeded);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
 }
 
 // Adds two tables of level 0. The parameter is the index of the damaged one.
