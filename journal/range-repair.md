@@ -18,8 +18,12 @@ A scrub is the first step of the same comparison. Each server repairs only itsel
 | Replacing a damaged range | Probe the other replicas, then make it missing | Overwriting it in place: a second write path, which must hide a half-written version from readers |
 | Removing the block | Overwrite it with an empty one | A range tombstone alone: each compaction still fails at the block. Dropping the file: one of level 0 spans all keys. Rewriting it: the public API cannot write sequence numbers |
 
-A repaired range is rewritten whole, although only the lost rows are copied. A checkpoint of the history can hold an intact older file, so the tiers would otherwise disagree about a
-row that was lost here and has since been deleted elsewhere.
+Release 0.3.0 emptied the block first, then compared the range and rewrote it. In between, the newest files disagreed with the history, and the caches and the flushes drew wrong conclusions from them.
+The order is now the reverse: a range tombstone over the block's keys becomes durable while the files are still truthful, and only then is the block emptied. Its rows are dead by then in every tier,
+so no read at a served version can change. The range is copied whole. The measurements below precede that change.
+
+Rebuilding the whole store for each damaged block was rejected: it needs one replica without any damage, so three replicas with one bad sector each would never recover.
+Discarding the history at each repair was rejected because three repairs in turn would end every open snapshot.
 
 ## Measurements
 

@@ -49,6 +49,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
     RETURN_IF_ERROR(inject_error(RowStoreOperation::write));
     const std::lock_guard lock(mutex_);
+    if (reads_damaged_row(entries)) return record_damage();
     apply_entries(entries, metadata);
     return {};
   }
@@ -93,6 +94,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
       durable_state_.rows.erase(key);
       if (const auto row = state_.rows.find(key); row != state_.rows.end()) durable_state_.rows.insert(*row);
     }
+    std::ranges::move(std::exchange(unflushed_erased_ranges_, {}), std::back_inserter(durable_state_.erased_ranges));
     durable_state_.metadata = state_.metadata;
     durable_state_.gc_watermark = state_.gc_watermark;
     return {};
@@ -253,6 +255,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
   Result<FileDamage> locate_damage() override {
     const std::lock_guard lock(mutex_);
     if (durable_state_.damaged_ranges.empty()) return make_error(ErrorCode::corruption, "no range is damaged");
+    durable_state_.erased_ranges.clear();
     return FileDamage{"rows", durable_state_.damaged_ranges};
   }
 
@@ -261,6 +264,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     const std::lock_guard lock(mutex_);
     for (const KeyRange& range : damage.ranges) {
       if (std::erase(durable_state_.damaged_ranges, range) == 0) continue;
+      if (std::ranges::count(durable_state_.erased_ranges, range) > 0) continue;
       for (auto* rows : {&state_.rows, &durable_state_.rows}) {
         for (auto row = rows->lower_bound(range.begin); row != rows->end() && row->first < range.end;) {
           row->second.erase(std::prev(row->second.end()));
@@ -341,10 +345,26 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     for (const auto& entry : entries) {
       if (auto& credit = durable_state_.space_credit) *credit -= std::min(*credit, entry.mutations.size());
       if (!entry.mutations.empty()) CHECK_LE(state_.gc_watermark, entry.version);
-      CHECK(
-          visit_mutations(entry.mutations, [&](const Mutation& mutation) { apply_mutation(mutation, entry.version); }));
+      CHECK(visit_mutations(entry.mutations, [&](const Mutation& mutation) {
+        apply_mutation(mutation, entry.version);
+        if (entry.has_unconditional_clears && mutation.type == MutationType::clear_range) {
+          unflushed_erased_ranges_.push_back({std::string(mutation.key), std::string(mutation.operand)});
+        }
+      }));
     }
     state_.metadata = metadata;
+  }
+
+  bool reads_damaged_row(std::span<const VersionedMutations> entries) const {
+    if (durable_state_.damaged_ranges.empty()) return false;
+    bool is_damaged = false;
+    for (const VersionedMutations& entry : entries) {
+      visit_mutations(entry.mutations, [&](const Mutation& mutation) {
+        is_damaged |= is_atomic(mutation.type) && mutation.type != MutationType::add &&
+                      find_damage(mutation.key, get_successor_key(mutation.key));
+      });
+    }
+    return is_damaged;
   }
 
   Result<void> inject_error(RowStoreOperation operation) const {
@@ -435,6 +455,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
   mutable std::mutex mutex_;
   MemoryRowState state_;
   std::optional<Error> damage_;
+  std::vector<KeyRange> unflushed_erased_ranges_;
   // The keys that differ between state_ and durable_state_.
   std::set<std::string> dirty_keys_;
   // Each key may have versions to discard once the GC watermark reaches the version.

@@ -19,8 +19,10 @@ struct MemoryRowState {
   std::map<std::string, std::map<Version, std::optional<std::string>>, std::less<>> rows;
   std::string metadata;
   Version gc_watermark = 0;
-  // Reads of these keys fail. The removal of the damage loses the newest version of each.
+  // Reads of these keys fail, and so do their atomic mutations other than `add`. The removal of the damage loses the
+  // newest version of each, unless an unconditional clear has deleted the key since locate_damage.
   std::vector<KeyRange> damaged_ranges;
+  std::vector<KeyRange> erased_ranges;  // Of those clears.
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
   std::optional<Error> space_error;

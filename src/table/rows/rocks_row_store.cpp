@@ -14,6 +14,7 @@
 #include "table/rows/buffer/empty_ranges.h"
 #include "table/rows/cache/cache_preloader.h"
 #include "table/rows/layered_scan.h"
+#include "table/rows/rocksdb/block_cache.h"
 #include "table/rows/rocksdb/damaged_blocks.h"
 #include "table/rows/rocksdb/row_database.h"
 #include "table/rows/rocksdb/saved_records.h"
@@ -221,6 +222,7 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> remove_damage(const FileDamage& damage) override {
+    RETURN_IF_ERROR(directory_.detach_links(damage.file_name));
     return empty_damaged_blocks(database_.get_tables(), damage);
   }
 
@@ -296,10 +298,12 @@ class RocksRowStore final : public RowStore {
     HashedKey key;
     std::string_view operand;
     Version version;
+    bool is_unconditional;
   };
 
   Result<void> read_and_record_damage(const proto::ReadRequest& request, Version version, proto::ReadReply& reply,
                                       bool is_bulk) {
+    const ScopedBlockCacheBypass bypass(is_bulk);
     Result<void> result = damage_detector_.repeat_read([&] { return read_layers(request, version, reply, is_bulk); });
     if (result || result.error().code != ErrorCode::corruption) return result;
     const Version flushed_version = get_view()->flushed->version;
@@ -370,9 +374,12 @@ class RocksRowStore final : public RowStore {
     ReadBudget budget{static_cast<std::int64_t>(kReadReplyBytes) - std::ssize(reply.values()), kMaxScannedKeys,
                       min_empty_range_cost_};
     for (const proto::RangeRequest& range : request.ranges()) {
-      const Scan scan{range.begin(),      std::min<std::string_view>(range.end(), kRowKeyLimit),
-                      range.is_reverse(), version,
-                      &empty_ranges_,     is_bulk};
+      const Scan scan{range.begin(),
+                      std::min<std::string_view>(range.end(), kRowKeyLimit),
+                      range.is_reverse(),
+                      version,
+                      is_bulk ? nullptr : &empty_ranges_,
+                      is_bulk};
       proto::RangeReply& range_reply = *reply.add_ranges();
       if (is_bulk) range_reply.mutable_rows()->reserve(kReadReplyBytes + kReadReplyBytes / 8);
       if (scan.begin >= scan.end) continue;
@@ -383,7 +390,8 @@ class RocksRowStore final : public RowStore {
       range_reply.set_resume_key(std::string(scan.is_reverse ? scan.end : scan.begin));
     }
     RETURN_IF_ERROR(result);
-    return budget.empty_range ? add_empty_range(*budget.empty_range, budget.is_empty_range_reverse) : Result<void>();
+    return budget.empty_range && !is_bulk ? add_empty_range(*budget.empty_range, budget.is_empty_range_reverse)
+                                          : Result<void>();
   }
 
   PinUsage get_pin_usage() const {
@@ -511,7 +519,8 @@ class RocksRowStore final : public RowStore {
     for (const VersionedMutations& entry : entries) {
       highest_version_ = std::max(highest_version_, entry.version);
       const bool is_well_formed = visit_mutations(entry.mutations, [&](const Mutation& mutation) {
-        batch.push_back({mutation.type, HashedKey(mutation.key), mutation.operand, entry.version});
+        batch.push_back(
+            {mutation.type, HashedKey(mutation.key), mutation.operand, entry.version, entry.has_unconditional_clears});
         active_buffer_->prefetch_bucket(batch.back().key);
         if (batch.size() == kPrefetchBatchSize) apply_batch();
       });
@@ -525,9 +534,11 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> apply_mutation(const PendingMutation& mutation) {
-    const auto& [type, key, operand, version] = mutation;
+    const auto& [type, key, operand, version, is_unconditional] = mutation;
     if (type == MutationType::set || is_atomic(type)) empty_ranges_.remove_key(key.bytes);
-    if (type == MutationType::clear_range) {
+    if (type == MutationType::clear_range && is_unconditional) {
+      active_buffer_->clear_range_unconditionally(key.bytes, std::min(operand, kRowKeyLimit), version);
+    } else if (type == MutationType::clear_range) {
       clear_range(key.bytes, std::min(operand, kRowKeyLimit), version);
     } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
       return make_error(ErrorCode::invalid_argument, "mutation type {} is invalid for key {} at version {}",

@@ -21,6 +21,9 @@ inline constexpr std::string_view kRowKeyLimit = "\xff\xff\xff";
 struct VersionedMutations {
   Version version;
   std::string_view mutations;  // Packed; without set_versionstamped_key.
+  // Each clear_range hides whatever any file holds in its range, now or after remove_damage. Otherwise the store omits
+  // the parts in which it reads no row.
+  bool has_unconditional_clears = false;
 };
 
 // The writes to the keys of a range, up to `end`, after some version and through `last_version`.
@@ -111,7 +114,7 @@ class RowStore {
   // Returns transaction_too_old if `version` is below the GC watermark. Damage that affects only old versions raises
   // it. Other damage ends the reply early, or gives `corruption` if no value or row precedes it.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
-  // The same for long scans of rows that will not be read again soon, which therefore displace nothing from a cache.
+  // The same for copies and comparisons. It reads the rows from the files, and displaces nothing from a cache.
   virtual Result<void> read_bulk_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
     return read_rows(request, version, reply);
   }
@@ -127,8 +130,8 @@ class RowStore {
   virtual Result<void> verify_file(const std::string& name) = 0;
   // Returns the key ranges that the damage of one file affects, or an error if only an erasure can remove it.
   virtual Result<FileDamage> locate_damage() = 0;
-  // Durably removes `damage`. The owner must then reopen the store, and clear and rewrite its ranges, which read as
-  // arbitrary rows at every version before that.
+  // Durably removes `damage`. The owner must then reopen the store. Requires: an unconditional clear of its ranges has
+  // followed locate_damage, and is durable. They read as arbitrary rows at the versions before that clear.
   virtual Result<void> remove_damage(const FileDamage& damage) = 0;
 
   // Starts or continues to remove from all files the values in `range` that were cleared or overwritten at or before

@@ -49,7 +49,7 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
                      },
                  .handle_write_error = [this](const Error& error) { record_error(error); }}),
       scrubber_({loop, state, peers_, scrub_worker_, identity.name, std::bind_front(&LogApplier::replace_range, this)},
-                options.scrub_interval),
+                options.scrub_interval, [this] { record_scrub(); }),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })),
       repair_timer_(loop.create_timer([this] { advance_repair(); })),
@@ -164,6 +164,11 @@ void LogApplier::replace_range(const KeyRange& range) {
   }
   if (const Result<void> result = writer_->distrust_range(range); !result) return record_error(result.error());
   copier_.restart_copying(writer_.get());
+}
+
+void LogApplier::record_scrub() {
+  if (!follower_) return;
+  if (const Result<void> result = writer_->record_scrub(); !result) record_error(result.error());
 }
 
 bool LogApplier::request_erasure() {
@@ -348,6 +353,7 @@ void LogApplier::track_rebuild_progress() {
   const bool has_replayed_log = rebuild_index_ != 0 && position.point.index >= rebuild_index_;
   if (has_replayed_log && !damage_) state_.is_claiming_repair = false;
   const bool is_copying = writer_->has_missing_ranges();
+  if (has_replayed_log && !is_copying && position.needs_scrub) scrubber_.expedite_background_pass();
   const std::uint64_t progress = position.copy_sequence + std::min(position.point.index, rebuild_index_);
   if (std::exchange(rebuild_progress_, progress) != progress || (has_replayed_log && !is_copying)) {
     rebuild_progress_time_ = loop_.get_time();

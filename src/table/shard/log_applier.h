@@ -41,6 +41,7 @@ class LogApplier {
   void record_damage(const Error& error);
   void check_damage();
   void replace_range(const KeyRange& range);
+  void record_scrub();
   bool request_erasure();
   void advance_repair();
   void record_full_disk(const Error& error);

@@ -41,7 +41,8 @@ std::string encode_position(const ShardPosition& position) {
                                     position.history_time_ms, position.copy_sequence}) {
     append_varint(metadata, field);
   }
-  if (position.gc_watermark) append_varint(metadata, *position.gc_watermark);
+  if (position.gc_watermark || !position.needs_scrub) append_varint(metadata, position.gc_watermark.value_or(0));
+  if (!position.needs_scrub) append_varint(metadata, 1);
   return metadata;
 }
 
@@ -55,6 +56,7 @@ Result<ShardPosition> decode_position(std::string_view metadata) {
   ShardPosition position{
       {reader.read_varint(), reader.read_varint(), reader.read_varint()}, reader.read_varint(), reader.read_varint()};
   if (!reader.is_at_end()) position.gc_watermark = reader.read_varint();
+  position.needs_scrub = reader.is_at_end();
   if (!reader.is_valid()) return make_error(ErrorCode::corruption, "shard metadata is truncated");
   return position;
 }

@@ -1,9 +1,9 @@
 // What a shard replica stores beside the rows. The position is the store's metadata, which every write replaces.
 // The topology and the lists of ranges can be large and change rarely, so each is a row beyond the key space.
 //
-// The shard's metadata is seven varints: format version; version, epoch and index of the last applied record; its
-// history time in ms; the number of ranges copied from other replicas; and the GC watermark, which releases before
-// 0.3.0 omit. Four rows are local to the server:
+// The shard's metadata is eight varints: format version; version, epoch and index of the last applied record; its
+// history time in ms; the number of ranges copied from other replicas; the GC watermark, which releases before 0.3.0
+// omit; and 1, which is omitted while needs_scrub is set. Four rows are local to the server:
 //
 //   Key                  Value
 //   ---                  -----
@@ -31,6 +31,8 @@ struct ShardPosition {
   std::uint64_t history_time_ms = 0;
   std::uint64_t copy_sequence = 0;      // The number of chunks that were copied into this store.
   std::optional<Version> gc_watermark;  // The highest in the log. Releases before 0.3.0 stored none.
+  // A release before 0.4.0, whose repairs could leave wrong rows, has written the store since its last complete scrub.
+  bool needs_scrub = false;
 };
 
 struct ShardLayout {

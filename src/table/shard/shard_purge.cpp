@@ -26,6 +26,9 @@ Result<void> purge_files(const ShardState& state, const std::string& server_name
       return make_error(ErrorCode::unavailable, "a shard of the range is being copied");
     }
   }
+  if (view->layout.distrusted.overlaps_range(range)) {
+    return make_error(ErrorCode::unavailable, "rows of the range are being repaired");
+  }
   RETURN_IF_ERROR(view->store->purge_rows(range, version));
   const Result<std::vector<StagedFile>> files = view->store->get_staged_files().list_files();
   RETURN_IF_ERROR(files);

@@ -103,9 +103,32 @@ void ShardWriter::discard_range(const KeyRange& range, Version version) {
 }
 
 Result<void> ShardWriter::distrust_range(const KeyRange& range) {
+  view_.layout.distrusted.fill_range(range);
+  return withdraw_range(range);
+}
+
+Result<void> ShardWriter::erase_range(const KeyRange& range) {
+  std::string mutations;
+  append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+  entries_.push_back({position_.point.version, mutations, /*has_unconditional_clears=*/true});
+  view_.layout.distrusted.remove_range(range);
+  return withdraw_range(range);
+}
+
+Result<void> ShardWriter::erase_unassigned_distrusted_ranges() {
+  for (const KeyRange& range : AvailableRanges(view_.layout.distrusted).retain_ranges(assigned_)) {
+    RETURN_IF_ERROR(erase_range(range));
+  }
+  return {};
+}
+
+Result<void> ShardWriter::record_scrub() {
+  return std::exchange(position_.needs_scrub, false) ? write_entries() : Result<void>();
+}
+
+Result<void> ShardWriter::withdraw_range(const KeyRange& range) {
   revoke_range(range, position_.point.version);
   view_.layout.past.remove_range(range);
-  view_.layout.distrusted.fill_range(range);
   ++view_.revocation_count;
   discard_range(range, position_.point.version);
   // The metadata must change, or no flush would be due.
@@ -143,6 +166,7 @@ Result<void> ShardWriter::change_layout(TopologyPtr topology) {
 
 Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
   CHECK_LT(position_.point.index, records.front()->get_header().index);
+  RETURN_IF_ERROR(erase_unassigned_distrusted_ranges());
   const LogRecord& last = *records.back();
   Result<TopologyPtr> topology = last.apply_topology(view_.layout.topology);
   RETURN_IF_ERROR(topology);

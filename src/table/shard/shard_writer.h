@@ -50,6 +50,10 @@ class ShardWriter {
   void discard_range(const KeyRange& range, Version version);
   // Makes `range` missing at every version, because its rows may be wrong.
   Result<void> distrust_range(const KeyRange& range);
+  // The same, and deletes its rows whatever the files hold, so that none of them is used again.
+  Result<void> erase_range(const KeyRange& range);
+  // A scrub has confirmed all rows.
+  Result<void> record_scrub();
 
   Version get_oldest_version() const { return view_.store->get_gc_watermark(); }
   // The lowest version at which rows of the missing `range` may be written.
@@ -71,6 +75,10 @@ class ShardWriter {
   Result<void> change_layout(TopologyPtr topology);
   // Ends the availability of `range` before `version`, in view_ only.
   void revoke_range(const KeyRange& range, Version version);
+  // Makes `range` missing at every version, and writes that after entries_.
+  Result<void> withdraw_range(const KeyRange& range);
+  // No copy rewrites the distrusted ranges that are not assigned.
+  Result<void> erase_unassigned_distrusted_ranges();
   Result<void> apply_publication(const LogRecord& record, TopologyPtr topology);
   // `ingestion`, if any, precedes entries_ in the same write.
   Result<void> write_entries(const Ingestion* ingestion = nullptr);

@@ -23,8 +23,7 @@ Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr
                 [&](const KeyRange& range) { return view_.layout.available.find_range(range.begin, range.end); });
   for (const KeyRange& range : completed_ranges) discard_range(range, version);
   for (const KeyRange& range : completed_ranges) {
-    // The removal of a damaged block may still change its rows.
-    if (view_.layout.distrusted.overlaps_range(range)) continue;
+    view_.layout.distrusted.remove_range(range);
     view_.layout.available.add_range(range, {version, ++position_.copy_sequence, version}, range.begin);
   }
   position_.point = record.get_header().get_point();

@@ -70,11 +70,17 @@ class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterfac
     if (!store_->verify_file(file_.name)) {
       const Result<FileDamage> damage = store_->locate_damage();
       require_success(damage);
-      require_success(store_->remove_damage(*damage));
-      reopen_store();
       std::string mutations;
       for (const KeyRange& range : damage->ranges) {
         append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+      }
+      const VersionedMutations entry{version_, mutations, /*has_unconditional_clears=*/true};
+      require_success(store_->write_mutations({&entry, 1}, "erased"));
+      require_success(store_->flush_writes());
+      require_success(store_->remove_damage(*damage));
+      reopen_store();
+      mutations.clear();
+      for (const KeyRange& range : damage->ranges) {
         for (const auto& [key, value] : rows_) {
           if (key < range.begin || key >= range.end) continue;
           read_value(*store_, key, version_);

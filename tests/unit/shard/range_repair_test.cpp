@@ -1,6 +1,7 @@
 // Scrubs, repairs of damaged ranges, and catch-up by digest.
 #include <gmock/gmock.h>
 
+#include "table/shard/shard_format.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
@@ -8,6 +9,7 @@ namespace {
 
 constexpr int kRowCount = 900;
 constexpr std::size_t kRowBytes = 26;
+constexpr std::string_view kDistrustedKey = "\xff\xff/distrusted";
 
 class RangeRepairTest : public testing::TestWithParam<int> {
  protected:
@@ -59,6 +61,14 @@ class RangeRepairTest : public testing::TestWithParam<int> {
     }
   }
 
+  // Returns the newest durable value.
+  std::optional<std::string> find_stored_value(char name, std::string_view key) {
+    const auto& rows = cluster.get_server(name).disk.rows;
+    const auto row = rows.find(key);
+    return row == rows.end() ? std::nullopt : row->second.rbegin()->second;
+  }
+
+  bool has_stored_value(char name, std::string_view key) { return find_stored_value(name, key).has_value(); }
   const proto::ShardStatus& get_status(char name) { return cluster.get_server(name).status; }
   std::vector<KeyRange>& get_damage(char name) { return cluster.get_server(name).disk.damaged_ranges; }
 
@@ -145,6 +155,68 @@ TEST_F(RangeRepairTest, ErasesStoreIfDamageOutlastsRepairs) {
   }
   expect_intact_replicas();
   EXPECT_GT(get_status('a').copied_bytes(), kRowCount * kRowBytes);
+}
+
+TEST_F(RangeRepairTest, RepairsReplicasThatAtomicMutationsOfDamagedRowsHaveStopped) {
+  const std::vector<std::pair<char, std::string>> damaged_keys{{'a', "k100"}, {'b', "k400"}, {'c', "k700"}};
+  for (const auto& [name, key] : damaged_keys) get_damage(name) = {{key, get_successor_key(key)}};
+  const std::string operand(8, 'w');
+  cluster.commit_mutations({{MutationType::set_max, "k100", operand},
+                            {MutationType::set_max, "k400", operand},
+                            {MutationType::set_max, "k700", operand}});
+  cluster.run_commits(30s);
+  expect_intact_replicas();
+}
+
+TEST_F(RangeRepairTest, RepairRevivesNoRowOfUnassignedRange) {
+  cluster.commit_mutations({{MutationType::clear_range, "k500", "l"}});
+  cluster.change_shards({{"", "abc"}, {"k500", "bc"}});
+  ASSERT_TRUE(cluster.wait_until_durable('a'));
+  cluster.scheduler.run_for(1s);
+  get_damage('a') = {{"k490", "k510"}};
+  EXPECT_EQ(scrub_server('a').error().message(), "");
+  EXPECT_FALSE(has_stored_value('a', "k505"));
+  EXPECT_EQ(find_stored_value('a', kDistrustedKey), "");
+}
+
+// Release 0.3.0 left such a mark forever, which also kept an import from making the range available.
+TEST_F(RangeRepairTest, ErasesUnassignedRangeThatEarlierReleaseDistrusted) {
+  cluster.change_shards({{"", "abc"}, {"k500", "bc"}});
+  cluster.run_commits(1s);
+  AvailableRanges distrusted;
+  distrusted.fill_range({"k500", "k510"});
+  restart_server('a', [&](MemoryRowState& disk) {
+    disk.rows["k505"] = {{1, "revived"}};
+    disk.rows[std::string(kDistrustedKey)] = {{1, distrusted.encode_ranges()}};
+  });
+  cluster.run_commits(2s);
+  EXPECT_FALSE(has_stored_value('a', "k505"));
+  EXPECT_EQ(find_stored_value('a', kDistrustedKey), "");
+}
+
+TEST_F(RangeRepairTest, ScrubsStoreOfEarlierReleaseOnceAtStart) {
+  restart_server('a', [](MemoryRowState& disk) {
+    disk.rows["k700+"] = {{1, "revived"}};
+    // The last varint is the one that release 0.3.0 omits.
+    disk.metadata.pop_back();
+  });
+  cluster.run_commits(10s);
+  expect_intact_replicas();
+  restart_server('a');
+  cluster.run_commits(10s);
+  EXPECT_EQ(get_status('a').scrub_counts().compared_bytes(), 0);
+}
+
+TEST_F(RangeRepairTest, ScrubReportsRepairOnlyOnceItIsDurable) {
+  falsify_row('a', "k100", "wrong");
+  cluster.get_server('a').inject_error = [](RowStoreOperation operation) {
+    if (operation == RowStoreOperation::flush) block_running_loop(5s);
+    return Result<void>();
+  };
+  const proto::ScrubReport report = scrub_server('a');
+  EXPECT_FALSE(report.has_error());
+  EXPECT_EQ(report.counts().divergent_range_count(), 1);
+  EXPECT_EQ(find_stored_value('a', "k100"), std::string(20, 'v'));
 }
 
 TEST_F(RangeRepairTest, TwoAgreeingReplicasRepairThird) {

@@ -177,6 +177,12 @@ std::size_t WriteBuffer::clear_range(std::string_view begin, std::string_view en
   return step_count;
 }
 
+void WriteBuffer::clear_range_unconditionally(std::string_view begin, std::string_view end, Version version) {
+  if (begin >= end) return;
+  clear_range(begin, end, version);
+  unconditional_ranges_.add_range(begin, end, version);
+}
+
 void WriteBuffer::track_refilled_key(KeyNode& node) {
   if (cleared_ranges_.contains_key(node.get_key())) refilled_keys_.emplace(node.get_key(), &node);
 }

@@ -67,6 +67,8 @@ class WriteBuffer final : public RowLayer {
   void update_index();
   // Returns the number of keys that it examined. It examines a key again only after another write to it.
   std::size_t clear_range(std::string_view begin, std::string_view end, Version version);
+  // The same, and the flush writes a range tombstone whatever rows it finds.
+  void clear_range_unconditionally(std::string_view begin, std::string_view end, Version version);
   std::size_t get_charged_bytes() const {
     return arena_.get_allocated_bytes() + index_arena_.get_allocated_bytes() + extra_bytes_ +
            refilled_keys_.size() * kBytesPerRefilledKey;
@@ -78,6 +80,7 @@ class WriteBuffer final : public RowLayer {
   Version get_max_version() const { return max_version_; }
   std::vector<const KeyNode*> list_keys() const;
   const ClearedRanges& get_cleared_ranges() const { return cleared_ranges_; }
+  const ClearedRanges& get_unconditional_ranges() const { return unconditional_ranges_; }
 
   // Whether a write affects a key in [begin, end).
   bool may_affect_range(std::string_view begin, std::string_view end) const;
@@ -111,6 +114,7 @@ class WriteBuffer final : public RowLayer {
   std::vector<const KeyNode*> toggled_keys_;
   // Includes every key inside cleared_ranges_ whose newest version is a row.
   absl::btree_map<std::string_view, KeyNode*> refilled_keys_;
+  ClearedRanges unconditional_ranges_;  // A part of cleared_ranges_.
   std::size_t extra_bytes_ = 0;
   Version min_version_ = kNewestVersion;
   Version max_version_ = 0;

@@ -30,19 +30,22 @@ class IngestedRows::Cursor final : public LayerCursor {
       file_ = file;
       file_cursor_ = (*layer)->create_cursor(scan_);
     }
-    // If this reaches the end, so has the scan, because the file has a key beyond `bound`.
     RETURN_IF_ERROR(file_cursor_->seek_key(bound));
-    position_ = file_cursor_->get_position();
-    return {};
+    return adopt_position();
   }
 
   Result<void> advance_key() override {
     RETURN_IF_ERROR(file_cursor_->advance_key());
+    return adopt_position();
+  }
+
+ private:
+  // A seek can reach the end of a file too, because a repair may have emptied the block with its first or last key.
+  Result<void> adopt_position() {
     position_ = file_cursor_->get_position();
     return position_.is_at_end ? seek_key(scan_.is_reverse ? file_->range.begin : file_->range.end) : Result<void>();
   }
 
- private:
   const IngestedRows& rows_;
   const Scan scan_;
   const File* file_ = nullptr;

@@ -20,9 +20,9 @@ class DeletionPlanner {
   DeletionPlanner(const RowLayer& flushed_rows, SizeEstimator estimate_size)
       : flushed_rows_(flushed_rows), estimate_size_(estimate_size) {}
 
-  void add_range(KeyRange range, bool has_ingested_rows) {
+  void add_range(KeyRange range, bool needs_range_tombstone) {
     const std::size_t old_key_count = deletions_.keys.size();
-    if (list_small_range(range) && !has_ingested_rows) return;
+    if (list_small_range(range) && !needs_range_tombstone) return;
     deletions_.keys.resize(old_key_count);
     deletions_.keys.push_back(range.begin);
     deletions_.deleted_bytes += kChargePerRangeTombstone;
@@ -81,19 +81,21 @@ std::vector<KeyRange> add_gaps(const std::vector<KeyRange>& ranges, const Ingest
 
 }  // namespace
 
-RangeDeletions plan_range_deletions(std::vector<KeyRange> cleared_ranges, const RowLayer& flushed_rows,
+RangeDeletions plan_range_deletions(const WriteBuffer& buffer, const RowLayer& flushed_rows,
                                     SizeEstimator estimate_size, const Ingestions& ingestions) {
   std::vector<KeyRange> file_ranges;
   for (const auto& rows : ingestions) {
     for (const IngestedRows::File& file : rows->get_files()) file_ranges.push_back(file.range);
   }
   std::ranges::sort(file_ranges, {}, &KeyRange::begin);
+  std::vector<KeyRange> cleared_ranges = buffer.get_cleared_ranges().list_ranges();
   if (!ingestions.empty()) cleared_ranges = add_gaps(cleared_ranges, ingestions);
   DeletionPlanner planner(flushed_rows, estimate_size);
   for (KeyRange& range : cleared_ranges) {
     const auto file_range = std::ranges::upper_bound(file_ranges, range.begin, {}, &KeyRange::end);
     const bool has_ingested_rows = file_range != file_ranges.end() && file_range->begin < range.end;
-    planner.add_range(std::move(range), has_ingested_rows);
+    const bool is_unconditional = buffer.get_unconditional_ranges().overlaps_range(range.begin, range.end);
+    planner.add_range(std::move(range), has_ingested_rows || is_unconditional);
   }
   RangeDeletions deletions = planner.take_deletions();
   for (const KeyRange& range : file_ranges) deletions.deleted_bytes += estimate_size(range.begin, range.end);

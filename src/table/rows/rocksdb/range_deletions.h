@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "table/rows/buffer/write_buffer.h"
 #include "table/rows/ingest/ingested_rows.h"
 
 namespace tillerkv {
@@ -24,9 +25,9 @@ struct RangeDeletions {
 
 using SizeEstimator = absl::FunctionRef<std::uint64_t(std::string_view begin, std::string_view end)>;
 
-// `cleared_ranges` are disjoint and ascending. Unreadable parts of `flushed_rows` get range tombstones.
+// The unconditional clears of `buffer` and the unreadable parts of `flushed_rows` get range tombstones.
 // The gaps of `ingestions` are cleared too; their files have their own range tombstones.
-RangeDeletions plan_range_deletions(std::vector<KeyRange> cleared_ranges, const RowLayer& flushed_rows,
+RangeDeletions plan_range_deletions(const WriteBuffer& buffer, const RowLayer& flushed_rows,
                                     SizeEstimator estimate_size, const Ingestions& ingestions = {});
 
 }  // namespace tillerkv

@@ -8,6 +8,7 @@
 
 #include "common/bytes.h"
 #include "table/rows/compaction/compactor.h"
+#include "table/rows/rocksdb/block_cache.h"
 #include "table/rows/rocksdb/rocks_defects.h"
 
 namespace tillerkv {
@@ -151,8 +152,9 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   table.checksum = rocksdb::kXXH3;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Indexes and filters are partitioned and cached, so that their memory is bounded. Data blocks do not evict them.
-  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/-1, /*strict_capacity_limit=*/false,
-                                           /*high_pri_pool_ratio=*/0.875);
+  table.block_cache = create_bypassable_cache(rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/-1,
+                                                                   /*strict_capacity_limit=*/false,
+                                                                   /*high_pri_pool_ratio=*/0.875));
   // Index entries between restart points omit their common prefix and their offset.
   table.index_block_restart_interval = 16;
   table.cache_index_and_filter_blocks = true;

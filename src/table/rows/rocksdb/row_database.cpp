@@ -340,7 +340,7 @@ bool RowDatabase::is_writable() const {
 }
 
 Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
-                                       std::string& values) {
+                                       std::string& values, bool uses_cache) {
   ValueBuilder value(values);
   for (const auto& buffer : view.buffers) {
     if (const auto row = buffer->find_row(key, version); row && value.add_row(*row)) return {};
@@ -349,14 +349,14 @@ Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& ke
       return append_layered_value(RowLayers{rows.get()}, key.bytes, version, value);
     }
   }
-  if (key.bytes < kRowKeyLimit) return append_flushed_value(view, key, version, segment, value);
+  if (key.bytes < kRowKeyLimit) return append_flushed_value(view, key, version, segment, value, uses_cache);
   value.add_row({});
   return {};
 }
 
 Result<void> RowDatabase::append_flushed_value(const ReadView& view, const HashedKey& key, Version version,
-                                               RowSegment& segment, ValueBuilder& value) {
-  if (!segment.contains_key(key.bytes)) segment = get_cache().find_segment({key.bytes});
+                                               RowSegment& segment, ValueBuilder& value, bool uses_cache) {
+  if (uses_cache && !segment.contains_key(key.bytes)) segment = get_cache().find_segment({key.bytes});
   if (segment) {
     // The cache may already include the deltas of a buffer.
     if (const RowVersion row = segment.find_row(key.bytes);
@@ -383,7 +383,7 @@ Result<void> RowDatabase::append_flushed_value(const ReadView& view, const Hashe
     row = decode_row(encoded_row.ToStringView(), state.ingested_version);
   }
   if (row.version <= version) {
-    if (!segment) cached_rows_.fill_row(view, key, row);
+    if (uses_cache && !segment) cached_rows_.fill_row(view, key, row);
     value.add_row(row);
     return {};
   }
@@ -403,12 +403,12 @@ Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std:
   if (scan.version < state.version) {
     RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan, layers));
   } else {
-    layers.push_back(&flushed_rows);
+    layers.push_back(scan.is_bulk ? state.newest_rows.get() : &flushed_rows);
   }
   RowSegment segment;
   const auto resolve_delta = [&](std::string_view key) -> Result<std::string> {
     std::string values;
-    RETURN_IF_ERROR(append_value(view, HashedKey(key), scan.version, segment, values));
+    RETURN_IF_ERROR(append_value(view, HashedKey(key), scan.version, segment, values, /*uses_cache=*/!scan.is_bulk));
     ByteReader reader(values);
     return std::string(read_optional_value(reader).value_or(""));
   };
@@ -531,7 +531,7 @@ Result<void> RowDatabase::add_checkpoint(FlushedState& state, RowHistory::Files&
 RangeDeletions RowDatabase::plan_deletions(const FlushedState& state, const WriteBuffer& buffer,
                                            const Ingestions& ingestions) const {
   return plan_range_deletions(
-      buffer.get_cleared_ranges().list_ranges(), *state.newest_rows,
+      buffer, *state.newest_rows,
       [this](std::string_view begin, std::string_view end) { return estimate_size(begin, end); }, ingestions);
 }
 

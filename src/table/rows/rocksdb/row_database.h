@@ -57,7 +57,7 @@ class RowDatabase {
   // Appends the optional value of `key` at `version` in all layers of `view` to `values`. `segment` is null, or
   // as the previous call for `view` left it: it often holds the next key too.
   Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
-                            std::string& values);
+                            std::string& values, bool uses_cache = true);
   // Calls scan_layers with all layers of `view`.
   Result<void> scan_rows(const ReadView& view, const Scan& scan, std::uint32_t limit, ReadBudget& budget,
                          proto::RangeReply& reply);
@@ -78,7 +78,7 @@ class RowDatabase {
   // contain the middle of `range`. Returns false if no row starts with `key`.
   bool extend_split_key(const KeyRange& range, std::uint64_t half_size, std::string& key) const;
   Result<void> append_flushed_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
-                                    ValueBuilder& value);
+                                    ValueBuilder& value, bool uses_cache);
   void resize_block_cache() const;
   void take_snapshot(FlushedState& state) const;
   Result<void> add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const;

@@ -35,6 +35,18 @@ Result<void> probe_files(const fs::path& directory) {
   return convert_status(file->Read(0, content.size(), &bytes, content.data()));
 }
 
+Result<void> replace_with_copy(const fs::path& path, const fs::path& temporary_path) {
+  std::error_code error;
+  fs::copy_file(path, temporary_path, fs::copy_options::overwrite_existing, error);
+  RETURN_IF_ERROR(convert_file_error(error, temporary_path));
+  std::unique_ptr<rocksdb::RandomRWFile> file;
+  RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewRandomRWFile(temporary_path, &file, {})));
+  RETURN_IF_ERROR(convert_status(file->Fsync()));
+  fs::rename(temporary_path, path, error);
+  RETURN_IF_ERROR(convert_file_error(error, path));
+  return sync_directory(path.parent_path());
+}
+
 bool allocate_file(const fs::path& path, std::uint64_t bytes) {
   const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (file.is_open() && ::posix_fallocate(file.get_number(), 0, static_cast<off_t>(bytes)) == 0) return true;
@@ -61,6 +73,25 @@ Result<bool> RowsDirectory::has_table_files() const {
   }
   RETURN_IF_ERROR(convert_file_error(error, get_database_path()));
   return false;
+}
+
+Result<void> RowsDirectory::detach_links(const std::string& name) const {
+  const fs::path table_path = get_database_path() / fs::path(name).filename();
+  // Recovery deletes it after a crash.
+  const fs::path copy_path = get_history_path() / "detached.tmp";
+  for (const fs::path& directory : {get_staged_path(), get_erased_path(), get_restored_path(), get_suspended_path()}) {
+    std::error_code error;
+    std::vector<fs::path> link_paths;
+    for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+      if (fs::equivalent(entry->path(), table_path, error)) link_paths.push_back(entry->path());
+      if (error != std::errc::no_such_file_or_directory) RETURN_IF_ERROR(convert_file_error(error, entry->path()));
+    }
+    if (error != std::errc::no_such_file_or_directory) RETURN_IF_ERROR(convert_file_error(error, directory));
+    for (const fs::path& link_path : link_paths) {
+      RETURN_IF_ERROR(replace_with_copy(link_path, copy_path));
+    }
+  }
+  return {};
 }
 
 // Recovery then deletes the history, which leads to no state.

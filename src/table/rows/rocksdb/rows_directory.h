@@ -70,6 +70,10 @@ class RowsDirectory {
   // Whether the database has a table file. RocksDB must not create a new database there, which would delete it.
   Result<bool> has_table_files() const;
 
+  // Replaces each link to table `name` of the database by a copy, except in the history. A staged file or another
+  // database would otherwise lose the rows of an emptied block without an error.
+  Result<void> detach_links(const std::string& name) const;
+
   // Moves the database aside. Requires: it is closed.
   Result<void> erase_database();
   // False after an error.

@@ -78,30 +78,45 @@ void DamageRepairer::probe_next_range() {
     phase_ = Phase::probed;
     return advance_repair();
   }
-  proto::CopyRequest request;
-  request.set_kind(proto::CopyRequest::DIGESTS);
-  request.set_begin(unprobed_ranges_.back().begin);
-  request.set_end(unprobed_ranges_.back().end);
-  request.set_version(std::max(directory_.get_commit_point().version, state_.applied_point.load_point().version));
-  request.set_digest_seed(loop_.draw_random());
-  request.set_needs_intact_files(true);
-  peers_.send_to_any(peers_.list_sources(request.begin()), request, [this](Result<proto::CopyReply>& reply) {
-    KeyRange& range = unprobed_ranges_.back();
-    if (!reply) {
-      if (std::exchange(phase_, Phase::lacks_source) != Phase::lacks_source) {
-        LOG_WARNING("no other replica can replace the damaged rows of {}: {}", quote_range(range),
-                    reply.error().message);
-      }
-      return probe_timer_->start(kProbeRetryDelay);
+  probe_sources(peers_.list_sources(unprobed_ranges_.back().begin),
+                format_error(ErrorCode::unavailable, "the shard has no other replica"));
+}
+
+void DamageRepairer::probe_sources(std::vector<std::string> sources, const Error& last_error) {
+  const KeyRange& range = unprobed_ranges_.back();
+  if (sources.empty()) {
+    if (std::exchange(phase_, Phase::lacks_source) != Phase::lacks_source) {
+      LOG_WARNING("no other replica can replace the damaged rows of {}: {}", quote_range(range), last_error.message);
     }
-    range.begin = reply->end();
-    if (range.begin == range.end) unprobed_ranges_.pop_back();
+    return probe_timer_->start(kProbeRetryDelay);
+  }
+  const std::string name = sources.front();
+  sources.erase(sources.begin());
+  const auto handle_digests = [this, sources](Result<proto::CopyReply>& reply) {
+    if (!reply) return probe_sources(sources, reply.error());
+    unprobed_ranges_.back().begin = reply->end();
+    if (reply->end() == unprobed_ranges_.back().end) unprobed_ranges_.pop_back();
     probe_next_range();
+  };
+  proto::CopyRequest request;
+  request.set_kind(proto::CopyRequest::VERSION);
+  request.set_begin(range.begin);
+  request.set_end(range.end);
+  // A store that damage has stopped accepts a source that is not behind it: other damage may have stopped that too.
+  request.set_version(
+      std::max(writer_ ? directory_.get_commit_point().version : 0, state_.applied_point.load_point().version));
+  peers_.send_request(name, request, [=, this](Result<proto::CopyReply>& reply) mutable {
+    if (!reply) return handle_digests(reply);
+    request.set_kind(proto::CopyRequest::DIGESTS);
+    request.set_version(reply->version());
+    request.set_digest_seed(loop_.draw_random());
+    request.set_needs_intact_files(true);
+    peers_.send_request(name, request, handle_digests);
   });
 }
 
 void DamageRepairer::advance_repair() {
-  if (phase_ == Phase::probed && writer_) distrust_ranges();
+  if (phase_ == Phase::probed && writer_) erase_ranges();
   if (phase_ != Phase::flushing) return;
   const std::string metadata = state_.view.get_value()->store->get_durable_metadata();
   if (decode_position(metadata).value_or(ShardPosition{}).copy_sequence >= copy_sequence_) return remove_damage();
@@ -109,13 +124,13 @@ void DamageRepairer::advance_repair() {
   timer_->start(kFlushPollInterval);
 }
 
-void DamageRepairer::distrust_ranges() {
+void DamageRepairer::erase_ranges() {
   // The store was erased meanwhile.
   if (!writer_->get_layout().topology) return finish_repair();
   copier_.set_paused(true);
   for (const KeyRange& range : damage_.ranges) {
     LOG_WARNING("replacing the damaged rows of {} with those of another replica", quote_range(range));
-    if (const Result<void> result = writer_->distrust_range(range); !result) {
+    if (const Result<void> result = writer_->erase_range(range); !result) {
       return handlers_.handle_write_error(result.error());
     }
   }

@@ -2,11 +2,12 @@
 // block in four steps.
 //
 // 1. It scans the file for the readable keys on both sides of the block.
-// 2. It checks that other replicas can read all rows between them, and have found no damage there. Until then it
-//    changes nothing, and `status` shows `corruption`.
-// 3. It durably stops serving that range, overwrites the block with an empty one, and reopens its store, which empties
-//    its caches.
-// 4. It compares the range with another replica, copies what differs, and rewrites the range.
+// 2. It checks that other replicas can read all rows between them from their files, and have found no damage there.
+//    Until then it changes nothing, and `status` shows `corruption`.
+// 3. It stops serving that range at every version, and flushes a range tombstone over it. No row of the block is
+//    visible any more, in the newest files, in the history or after a replay of the flushes. Only then it overwrites
+//    the block with an empty one, which therefore changes no readable row, and reopens its store.
+// 4. It copies the range from another replica.
 //
 // Damage without a key range, such as a missing file, needs a rebuild of the whole store:
 //
@@ -32,8 +33,8 @@
 namespace tillerkv {
 
 // Turns damaged blocks into missing ranges, which the RangeCopier then fills. Runs on the apply loop.
-// It locates their key ranges, checks that other replicas can read those, makes them missing durably, removes the
-// blocks, and has the store reopened, because its caches still hold what the blocks contained.
+// It locates their key ranges, checks that other replicas can read those, erases them durably, removes the
+// blocks, and has the store reopened.
 class DamageRepairer {
  public:
   enum class Phase {
@@ -69,7 +70,9 @@ class DamageRepairer {
   void handle_location(Result<FileDamage>& damage);
   void start_probing();
   void probe_next_range();
-  void distrust_ranges();
+  // Tries `sources` in order for a prefix of the last unprobed range.
+  void probe_sources(std::vector<std::string> sources, const Error& last_error);
+  void erase_ranges();
   void remove_damage();
   void finish_repair();
 

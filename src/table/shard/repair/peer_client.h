@@ -15,6 +15,8 @@ class PeerClient {
 
   PeerClient(EventLoop& loop, const ReplicaDiscovery& directory);
 
+  // False from the start of the server until a log replica has answered. list_sources is then empty.
+  bool knows_sources() const { return directory_.get_topology() != nullptr; }
   // Returns the other servers of the shard of `key`: first those without a recent failure, then replicas before
   // incoming servers, then those in this zone. Equal ones are in random order.
   std::vector<std::string> list_sources(std::string_view key, bool includes_incoming = true) const;

@@ -177,7 +177,8 @@ Result<void> RangeTransfer::write_difference(const std::string& difference) {
     append_row_mutations(mutations, local_page_->get_page().rows);
   }
   mutations += difference;
-  RETURN_IF_ERROR(check_write(context_.writer.write_missing_rows(range_, {{base_version_, mutations}})));
+  RETURN_IF_ERROR(check_write(context_.writer.write_missing_rows(
+      range_, {{base_version_, mutations, /*has_unconditional_clears=*/is_distrusted_}})));
   request_changes();
   return {};
 }

@@ -14,11 +14,18 @@ constexpr Duration kRepairPollInterval = 100ms;
 constexpr Duration kRepairTimeout = 30s;
 constexpr int kMaxStepFailureCount = 8;
 
-bool has_missing_range(const ShardLayout& layout, const std::string& server_name) {
-  return !layout.topology ||
-         std::ranges::any_of(get_assigned_ranges(*layout.topology, server_name), [&](const KeyRange& range) {
-           return !layout.available.find_range(range.begin, range.end);
-         });
+// Whether the store has damage, or a restart would find a range missing of which `server_name` is a replica.
+bool has_unfinished_repair(const ShardView& view, const std::string& server_name) {
+  if (!view.store || view.store->get_damage() || !view.layout.topology) return true;
+  const ShardPosition position = decode_position(view.store->get_durable_metadata()).value_or(ShardPosition{});
+  const proto::Topology& topology = *view.layout.topology;
+  for (int index = 0; index < topology.shards_size(); ++index) {
+    const proto::Shard& shard = topology.shards(index);
+    if (shard.is_lost() || !contains_name(shard.replicas(), server_name)) continue;
+    const auto availability = view.layout.available.find_range(shard.begin(), get_shard_end(topology, index));
+    if (!availability || availability->copy_sequence > position.copy_sequence) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -55,7 +62,7 @@ bool ScrubPass::wait_for_repairs() {
   const ShardViewPtr view = state.view.get_value();
   const Instant now = context_.loop.get_time();
   if (now < state.copy_resume_time.load()) repair_deadline_ = now + kRepairTimeout;
-  if (!view->store || view->store->get_damage() || has_missing_range(view->layout, context_.server_name)) {
+  if (has_unfinished_repair(*view, context_.server_name)) {
     if (now < repair_deadline_) return false;
     encode_error(state.store_error.get_value().value_or(
                      format_error(ErrorCode::unavailable, "no other replica supplies the rows of a repaired range")),
@@ -98,6 +105,9 @@ void ScrubPass::read_next_page() {
   const ShardViewPtr view = context_.state.view.get_value();
   if (!view->store || !view->layout.topology) {
     return repeat_step(format_error(ErrorCode::unavailable, "the row store is not open or has applied no record"));
+  }
+  if (!context_.peers.knows_sources()) {
+    return repeat_step(format_error(ErrorCode::unavailable, "no log replica has announced the other replicas"));
   }
   // A missing range is being compared or copied anyway.
   const auto parts = view->layout.available.list_parts(ranges_.back());
@@ -171,8 +181,11 @@ void ScrubPass::handle_unconfirmed_page() {
     LOG_ERROR("the rows of {} at version {} differ from those on which two other replicas agree; replacing them",
               quote_range(range), version_);
     counts.set_divergent_range_count(1);
-    repair_deadline_ = context_.loop.get_time() + kRepairTimeout;
+    add_counts(counts);
     context_.replace_range(range);
+    // Only another comparison shows that the replacement took effect.
+    return repeat_step(
+        format_error(ErrorCode::corruption, "the rows of {} still differ after their repair", quote_range(range)));
   } else {
     count_probe("scrub_disputed_range");
     LOG_ERROR("the rows of {} at version {} differ between the replicas, and no two agree; keeping them",
@@ -189,8 +202,7 @@ void ScrubPass::finish_page(const std::string& end) {
   page_.reset();
   // The pass has skipped the ranges whose damage a read or a compaction found first. Its report awaits their repair.
   const ShardViewPtr view = context_.state.view.get_value();
-  if (ranges_.empty() && (!view->store || view->store->get_damage() ||
-                          view->layout.distrusted.overlaps_range({"", std::string(kKeySpaceEnd)}))) {
+  if (ranges_.empty() && has_unfinished_repair(*view, context_.server_name)) {
     repair_deadline_ = context_.loop.get_time() + kRepairTimeout;
   }
   schedule_step();

@@ -10,10 +10,11 @@ constexpr int kStartDelayDivisor = 32;
 
 }  // namespace
 
-Scrubber::Scrubber(ScrubPass::Context context, Duration interval)
+Scrubber::Scrubber(ScrubPass::Context context, Duration interval, std::function<void()> handle_confirmation)
     : context_(std::move(context)),
       interval_(interval),
-      timer_(context_.loop.create_timer([this] { start_background_pass(); })) {
+      handle_confirmation_(std::move(handle_confirmation)),
+      timer_(context_.loop.create_timer([this] { start_background_pass(interval_); })) {
   const Duration delay = interval / kStartDelayDivisor;
   if (interval > Duration::zero()) timer_->start(delay + context_.loop.draw_jitter(delay));
 }
@@ -22,18 +23,28 @@ void Scrubber::start_pass(ChannelId id, const KeyRange& range, ScrubPass::Callba
   passes_[id] = std::make_shared<ScrubPass>(context_, std::vector{range}, Duration::zero(), std::move(callback));
 }
 
+void Scrubber::expedite_background_pass() {
+  if (interval_ == Duration::zero() || std::exchange(is_expedited_, true)) return;
+  timer_->cancel();
+  start_background_pass(Duration::zero());
+}
+
 // It starts at a random shard, so that passes that restarts interrupt still cover all keys.
-void Scrubber::start_background_pass() {
+void Scrubber::start_background_pass(Duration duration) {
   const TopologyPtr topology = context_.state.view.get_value()->layout.topology;
   const std::string start_key =
       topology ? topology->shards(static_cast<int>(context_.loop.draw_random() % topology->shards_size())).begin() : "";
-  const auto handle_report = [this, end_time = context_.loop.get_time() + interval_](const proto::ScrubReport& report) {
+  const auto handle_report = [this, end_time = context_.loop.get_time() + duration](const proto::ScrubReport& report) {
     const Duration min_delay = interval_ / kStartDelayDivisor;
     timer_->start(report.has_error() ? min_delay : std::max(min_delay, end_time - context_.loop.get_time()));
     if (report.has_error()) LOG_WARNING("the background scrub has ended early: {}", report.error().message());
+    if (!report.has_error() && report.counts().skipped_range_count() == 0 &&
+        report.counts().disputed_range_count() == 0) {
+      handle_confirmation_();
+    }
   };
   background_pass_ = std::make_shared<ScrubPass>(
-      context_, std::vector<KeyRange>{{"", start_key}, {start_key, std::string(kKeySpaceEnd)}}, interval_,
+      context_, std::vector<KeyRange>{{"", start_key}, {start_key, std::string(kKeySpaceEnd)}}, duration,
       handle_report);
 }
 
