@@ -52,9 +52,9 @@ class Reader final : public ArchiveReader {
   ArchiveSummary get_summary() const override {
     const std::lock_guard lock(mutex_);
     const proto::BackupManifest& header = manifest_.get_header();
-    return {header.backup_id(),  header.cluster_id(),        header.start_time_seconds(),
-            header.has_state(),  manifest_.list_intervals(), manifest_.list_log_intervals(),
-            header.instance_id()};
+    return {header.backup_id(),   header.cluster_id(),           header.start_time_seconds(),
+            header.has_state(),   manifest_.list_intervals(),    manifest_.list_log_intervals(),
+            header.instance_id(), manifest_.get_history_point(), manifest_.list_partial_intervals()};
   }
 
   Result<ArchiveSummary> refresh_summary() const override {
@@ -65,12 +65,13 @@ class Reader final : public ArchiveReader {
   }
 
   Result<Version> find_version_at_time(std::uint64_t time_ms) const override {
-    const std::vector<RestorableInterval> intervals = get_summary().intervals;
+    RETURN_IF_ERROR(check_time_is_unambiguous(time_ms));
+    const std::vector<RestorableInterval> intervals = get_summary().partial_intervals;
     for (auto interval = intervals.rbegin(); interval != intervals.rend(); ++interval) {
       if (time_ms < interval->min_time_ms || time_ms > interval->max_time_ms) continue;
-      Result<Version> version = find_cursor_before_time(time_ms + 1);
+      Result<Version> version = search_cursor(time_ms + 1);
       RETURN_IF_ERROR(version);
-      // Only if the writer's clock is behind the cluster's.
+      // A gap can end after the time of its row files.
       if (*version < interval->min_version) break;
       return std::min(*version, interval->max_version);
     }
@@ -78,17 +79,8 @@ class Reader final : public ArchiveReader {
   }
 
   Result<Version> find_cursor_before_time(std::uint64_t time_ms) const override {
-    return retry_after_removals<Version>([&](Lock& lock) -> Result<Version> {
-      for (const auto& entry : manifest_.get_log_files()) {
-        if (entry.second->time_ms() < time_ms) continue;
-        const proto::BackupFile file = *entry.second;
-        lock.unlock();
-        Result<Version> version = find_first_version_since(target_, file, time_ms);
-        RETURN_IF_ERROR(version);
-        return *version - 1;
-      }
-      return manifest_.list_log_intervals().back().last_version;
-    });
+    RETURN_IF_ERROR(check_time_is_unambiguous(time_ms));
+    return search_cursor(time_ms);
   }
 
   Result<Version> find_batch_end(Version version) const override {
@@ -141,6 +133,12 @@ class Reader final : public ArchiveReader {
       RETURN_IF_ERROR(slices);
       Version oldest_version = version;
       for (const FileSlice& slice : *slices) {
+        if (slice.file->is_lost() && slice.file->number() == 0) {
+          return make_error(
+              ErrorCode::range_lost,
+              "version {} of {} is not restorable in {}: the rows that version {} imported are not archived", version,
+              target_.get_location(), quote_range(slice.range), slice.file->version());
+        }
         if (slice.file->is_lost()) {
           return make_error(ErrorCode::range_lost, "version {} of {} lacks the rows in the lost range {}", version,
                             target_.get_location(), quote_range(slice.range));
@@ -185,11 +183,15 @@ class Reader final : public ArchiveReader {
 
   Result<void> verify_files(int thread_count) const override {
     Lock lock(mutex_);
-    const std::vector<BackupFilePtr> files = manifest_.list_files();
+    std::vector<BackupFilePtr> files = manifest_.list_files();
+    const bool is_repairing = std::ranges::any_of(manifest_.get_state().gaps(), [](const proto::ArchiveGap& gap) {
+      return gap.is_damage() && gap.end_version() == 0;
+    });
+    if (!is_repairing) std::erase_if(files, [](const BackupFilePtr& file) { return file->is_damaged(); });
     lock.unlock();
     const TransferOptions options{.thread_count = thread_count};
     return Transfer(options, "verified", 0).run_tasks(files.size(), [&](std::size_t index) -> Result<void> {
-      Result<void> result = verify_file(*files[index]);
+      Result<void> result = verify_file(target_, *files[index]);
       if (result) return {};
       RETURN_IF_ERROR(refresh_summary());
       const std::lock_guard task_lock(mutex_);
@@ -236,9 +238,37 @@ class Reader final : public ArchiveReader {
                       text.empty() ? "its first copy of the rows is incomplete" : text);
   }
 
+  Result<Version> search_cursor(std::uint64_t time_ms) const {
+    return retry_after_removals<Version>([&](Lock& lock) -> Result<Version> {
+      for (const auto& entry : manifest_.get_log_files()) {
+        if (entry.second->time_ms() < time_ms) continue;
+        const proto::BackupFile file = *entry.second;
+        lock.unlock();
+        Result<Version> version = find_first_version_since(target_, file, time_ms);
+        RETURN_IF_ERROR(version);
+        return *version - 1;
+      }
+      return manifest_.list_log_intervals().back().last_version;
+    });
+  }
+
+  Result<void> check_time_is_unambiguous(std::uint64_t time_ms) const {
+    const std::lock_guard lock(mutex_);
+    for (const proto::TimeInterval& interval : manifest_.get_state().ambiguous_times()) {
+      if (time_ms < interval.min_time_ms() || time_ms > interval.max_time_ms()) continue;
+      return make_error(
+          ErrorCode::invalid_argument,
+          "the time {} identifies no version of {}: a clock was wrong for the times from {} to {}; select "
+          "a version instead",
+          format_time(time_ms), target_.get_location(), format_time(interval.min_time_ms()),
+          format_time(interval.max_time_ms()));
+    }
+    return {};
+  }
+
   // The next three require the lock.
   Result<void> check_is_restorable(Version version) const {
-    const std::vector<RestorableInterval> intervals = manifest_.list_intervals();
+    const std::vector<RestorableInterval> intervals = manifest_.list_partial_intervals();
     for (const RestorableInterval& interval : intervals) {
       if (interval.min_version <= version && version <= interval.max_version) return {};
     }
@@ -255,19 +285,13 @@ class Reader final : public ArchiveReader {
 
   Result<std::vector<FileSlice>> select_slices(const KeyRange& range, Version version) const {
     RETURN_IF_ERROR(check_is_restorable(version));
-    std::vector<FileSlice> slices = manifest_.select_slices(clip_to_key_space(range), version);
+    std::vector<FileSlice> slices = manifest_.select_readable_slices(clip_to_key_space(range), version);
     for (const FileSlice& slice : slices) {
       if (slice.file) continue;
       return make_error(ErrorCode::corruption, "the manifest of {} has no file for {}", target_.get_location(),
                         quote_range(slice.range));
     }
     return slices;
-  }
-
-  // A log file has the same container as a row file.
-  Result<void> verify_file(const proto::BackupFile& file) const {
-    return read_row_file(target_, file, {"", std::string(kLogFileKeyEnd)},
-                         [](std::string_view, std::string_view) { return Result<void>(); });
   }
 
   mutable CountingTarget target_;

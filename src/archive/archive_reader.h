@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/history_point.h"
 #include "common/keys.h"
 #include "common/result.h"
 
@@ -39,6 +40,10 @@ struct ArchiveSummary {
   // Ascending, and not empty. Each restorable interval is inside one of them.
   std::vector<LogInterval> log_intervals;
   std::uint64_t instance_id = 0;  // Of the cluster; 0 if it is unknown.
+  HistoryPoint history_point;
+  // As `intervals`, with the versions of which only a part is restorable: the ranges of imports that are not copied yet
+  // are lost partitions, and a read that needs a damaged block fails. While a writer runs, their partitions can change.
+  std::vector<RestorableInterval> partial_intervals;
 };
 
 // The unit of parallel work. The counts are those of its row files, without the log, so read_rows may yield any amount.
@@ -89,6 +94,7 @@ class ArchiveReader {
   // and read_commits through the max_version of the cursor's interval.
   virtual Result<ArchiveSummary> refresh_summary() const = 0;
 
+  // These two refuse a time at which the cluster's clock was unreliable.
   // Returns the newest version that was committed at or before the Unix time `time_ms`. It ends a batch.
   virtual Result<Version> find_version_at_time(std::uint64_t time_ms) const = 0;
   // Returns the after_version for read_commits that yields the archived commits from `time_ms` on.
@@ -110,7 +116,7 @@ class ArchiveReader {
                                     OutsideMutations outside, const CommitVisitor& visit_commit,
                                     const CommitVisitor& visit_import = {}) const = 0;
 
-  // Checks every byte of every file, for all versions.
+  // Checks every byte of every file, for all versions. It skips damaged files whose rows the writer has copied again.
   virtual Result<void> verify_files(int thread_count) const = 0;
   // The bytes that this reader has fetched, and the size of all files.
   virtual std::uint64_t get_fetched_bytes() const = 0;

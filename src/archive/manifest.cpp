@@ -2,6 +2,12 @@
 
 namespace tillerkv {
 
+void encode_history_point(const HistoryPoint& point, proto::BackupManifest& manifest) {
+  manifest.mutable_history_point()->set_version(point.version);
+  manifest.mutable_history_point()->set_epoch(point.epoch);
+  manifest.mutable_history_point()->set_recovery_tag(point.recovery_tag);
+}
+
 std::vector<FileSlice> assign_slices(const KeyRange& range, std::span<const BackupFilePtr> files) {
   std::vector<FileSlice> slices;
   std::map<std::string_view, std::string_view> uncovered;  // From the end of each range to its begin.
@@ -73,7 +79,8 @@ std::vector<BackupFilePtr> ArchiveManifest::list_row_files(const KeyRange& range
   for (const auto& [id, file] : row_files_) {
     if (file->begin() < range.end && range.begin < file->end()) files.push_back(file);
   }
-  std::ranges::stable_sort(files, std::greater(), &proto::BackupFile::version);
+  std::ranges::stable_sort(files, std::greater(),
+                           [](const BackupFilePtr& file) { return std::pair(file->version(), !file->is_damaged()); });
   return files;
 }
 
@@ -93,7 +100,46 @@ std::vector<FileSlice> ArchiveManifest::select_slices(const KeyRange& range, Ver
   return assign_slices(range, files);
 }
 
+std::vector<FileSlice> ArchiveManifest::select_readable_slices(const KeyRange& range, Version version) const {
+  std::vector<BackupFilePtr> lost_files;
+  for (const proto::ArchiveGap& gap : get_state().gaps()) {
+    if (!is_import_gap(gap) || version < gap.first_version()) continue;
+    if (gap.end_version() != 0 && version >= gap.end_version()) continue;
+    const auto file = std::make_shared<proto::BackupFile>();
+    file->set_begin(gap.range().begin());
+    file->set_end(gap.range().end());
+    file->set_version(gap.first_version());
+    file->set_is_lost(true);
+    lost_files.push_back(file);
+  }
+  std::vector<FileSlice> slices;
+  for (FileSlice& slice : assign_slices(range, lost_files)) {
+    if (slice.file) {
+      slices.push_back(std::move(slice));
+    } else {
+      std::ranges::move(select_slices(slice.range, version), std::back_inserter(slices));
+    }
+  }
+  return slices;
+}
+
+HistoryPoint ArchiveManifest::get_history_point() const {
+  const Version last_version = header_.has_state() ? get_state().last_version() : header_.version();
+  const proto::BackupHistoryPoint& point = header_.history_point();
+  // A writer of release 0.3.0 keeps the field, and does not advance it.
+  if (point.version() < last_version) return {.version = last_version};
+  return {point.version(), point.epoch(), point.recovery_tag()};
+}
+
 std::vector<RestorableInterval> ArchiveManifest::list_intervals() const {
+  return list_intervals_between_gaps(/*allows_partial=*/false);
+}
+
+std::vector<RestorableInterval> ArchiveManifest::list_partial_intervals() const {
+  return list_intervals_between_gaps(/*allows_partial=*/true);
+}
+
+std::vector<RestorableInterval> ArchiveManifest::list_intervals_between_gaps(bool allows_partial) const {
   if (!header_.has_state()) {
     const std::uint64_t time_ms = static_cast<std::uint64_t>(header_.start_time_seconds()) * 1000;
     return {{header_.version(), header_.version(), time_ms, time_ms}};
@@ -106,6 +152,7 @@ std::vector<RestorableInterval> ArchiveManifest::list_intervals() const {
     intervals.push_back({last.min_version, max_version, std::min(last.min_time_ms, max_time_ms), max_time_ms});
   };
   for (const proto::ArchiveGap& gap : state.gaps()) {
+    if (allows_partial && gap.is_import()) continue;
     add_interval(gap.first_version() - 1, gap.previous_time_ms());
     if (gap.end_version() == 0) return intervals;
     last.min_version = std::max(last.min_version, gap.end_version());

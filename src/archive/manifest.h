@@ -5,10 +5,16 @@
 
 #include "archive/archive_reader.h"
 #include "archive/format/sorted_file.h"
+#include "archive/history_point.h"
 
 namespace tillerkv {
 
 inline KeyRange get_whole_key_space() { return {"", std::string(kKeySpaceEnd)}; }
+
+// Whether the versions in `gap` lack the rows of an import.
+inline bool is_import_gap(const proto::ArchiveGap& gap) { return gap.is_import() && !gap.is_damage(); }
+
+void encode_history_point(const HistoryPoint& point, proto::BackupManifest& manifest);
 
 // The part of a row file that a read uses. `file` is null if no file covers the range.
 struct FileSlice {
@@ -38,16 +44,23 @@ class ArchiveManifest {
 
   bool contains_file(const proto::BackupFile& file) const;
   std::vector<BackupFilePtr> list_files() const;
-  // Returns the row files that overlap `range`, by descending version.
+  // Returns the row files that overlap `range`, by descending version. Of equal versions, a damaged one is last.
   std::vector<BackupFilePtr> list_row_files(const KeyRange& range) const;
   std::vector<BackupFilePtr> list_log_files(const LogInterval& versions) const;
   // Returns the newest rows that a restore of `version` can start from.
   std::vector<FileSlice> select_slices(const KeyRange& range, Version version) const;
+  // The same, but the range of each import that `version` lacks has a lost file, which is not stored and has number 0.
+  std::vector<FileSlice> select_readable_slices(const KeyRange& range, Version version) const;
 
+  HistoryPoint get_history_point() const;
+  // As in ArchiveSummary.
   std::vector<RestorableInterval> list_intervals() const;
+  std::vector<RestorableInterval> list_partial_intervals() const;
   std::vector<LogInterval> list_log_intervals() const;
 
  private:
+  std::vector<RestorableInterval> list_intervals_between_gaps(bool allows_partial) const;
+
   proto::BackupManifest header_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, BackupFilePtr> row_files_;  // By epoch and number.
   LogFiles log_files_;

@@ -102,8 +102,10 @@ Result<void> find_crossing_commits(const client::RawClient& client, const Archiv
                                    CrossingCommits& commits) {
   const Result<Version> version = client.confirm_version().wait();
   RETURN_IF_ERROR(version);
-  if (!is_own_backup(client, archive.get_summary())) {
-    commits.uncertainty = "the backup is of another cluster, or of an earlier release";
+  const Result<HistoryRelation> relation = compare_backup(client, archive.get_summary());
+  RETURN_IF_ERROR(relation);
+  if (*relation != HistoryRelation::own) {
+    commits.uncertainty = fmt::format("the backup is {}", describe_relation(*relation));
     return {};
   }
   Result<std::vector<LogInterval>> gaps = read_later_commits(

@@ -2,9 +2,7 @@
 
 #include <numeric>
 
-#include "client/client_core.h"
 #include "client/feed/log_page.h"
-#include "protocol/instance_id.h"
 
 namespace tillerkv {
 namespace {
@@ -29,9 +27,10 @@ std::optional<LogInterval> find_next_interval(const ArchiveSummary& summary, Ver
 
 }  // namespace
 
-bool is_own_backup(const client::RawClient& client, const ArchiveSummary& summary) {
-  const Identity& identity = client.get_core()->get_dispatcher().get_connections().get_identity();
-  return summary.instance_id != 0 && are_instances_compatible(summary.instance_id, identity.context->get_instance_id());
+Result<HistoryRelation> compare_backup(const client::RawClient& client, const ArchiveSummary& summary) {
+  const Result<ClusterHistory> history = confirm_history(client).wait();
+  RETURN_IF_ERROR(history);
+  return compare_history(summary.instance_id, summary.history_point, *history);
 }
 
 Result<std::vector<LogInterval>> read_later_commits(const client::RawClient& client, const ArchiveReader& archive,

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "archive/archive_reader.h"
-#include "client/raw_client.h"
+#include "archive/history.h"
 
 namespace tillerkv {
 
@@ -15,10 +15,11 @@ struct CommitSources {
   std::function<Result<Version>(const LogInterval&)> read_live_log;
 };
 
-// Whether the backup is known to be of the cluster of `client`, which must have received a reply.
-bool is_own_backup(const client::RawClient& client, const ArchiveSummary& summary);
+// Returns how the backup relates to the present history of the cluster of `client`.
+Result<HistoryRelation> compare_backup(const client::RawClient& client, const ArchiveSummary& summary);
 
-// Reads `versions` in ascending order, and returns the intervals that neither source holds. Requires is_own_backup.
+// Reads `versions` in ascending order, and returns the intervals that neither source holds. Requires
+// HistoryRelation::own.
 Result<std::vector<LogInterval>> read_later_commits(const client::RawClient& client, const ArchiveReader& archive,
                                                     LogInterval versions, const CommitSources& sources);
 

@@ -72,6 +72,14 @@ Result<void> check_missing_versions(const RestoredRange& restored, bool allows_g
                                     : "to restore the range without them, add --force");
 }
 
+// With HistoryRelation::unknown, every later version counts as missing.
+Result<HistoryRelation> check_backup_history(const client::RawClient& client, const ArchiveSummary& summary) {
+  Result<HistoryRelation> relation = compare_backup(client, summary);
+  if (!relation || *relation == HistoryRelation::own || *relation == HistoryRelation::unknown) return relation;
+  return make_error(ErrorCode::invalid_argument, "backup {:016x} of {} is {}; to load its rows, use --prefix",
+                    summary.backup_id, quote_key(summary.cluster_id), describe_relation(*relation));
+}
+
 Result<void> plan_range(const client::RawClient& client, const ArchiveReader& archive, bool allows_gaps,
                         const TransferOptions& options, RangePlan& plan) {
   const Result<std::optional<Version>> intact_version = find_intact_version(archive, plan.restored.range);
@@ -84,7 +92,9 @@ Result<void> plan_range(const client::RawClient& client, const ArchiveReader& ar
   plan.restored.result.backup_version = *backup_version;
   const Result<Version> live_version = client.confirm_version().wait();
   RETURN_IF_ERROR(live_version);
-  if (is_own_backup(client, archive.get_summary())) {
+  const Result<HistoryRelation> relation = check_backup_history(client, archive.get_summary());
+  RETURN_IF_ERROR(relation);
+  if (*relation == HistoryRelation::own) {
     RETURN_IF_ERROR(read_later_mutations(client, archive, *live_version, plan));
   } else {
     plan.restored.missing_versions = {{*backup_version, *live_version}};
@@ -138,13 +148,7 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
   RETURN_IF_ERROR(read_restore_state(client));
   const Result<proto::ImportReply> imports = query_imports(client).wait();
   RETURN_IF_ERROR(imports);
-  // The backup of an earlier release does not identify its cluster, so every later version counts as missing.
-  if (const ArchiveSummary summary = archive.get_summary();
-      summary.instance_id != 0 && !is_own_backup(client, summary)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "backup {:016x} is of another cluster, {}; to load its rows, use --prefix", summary.backup_id,
-                      quote_key(summary.cluster_id));
-  }
+  RETURN_IF_ERROR(check_backup_history(client, archive.get_summary()));
   std::vector<RangePlan> plans;
   for (const proto::KeyRange& range : imports->lost_ranges()) {
     plans.push_back({.restored = {.range = {range.begin(), range.end()}}});

@@ -1,5 +1,7 @@
 #include "backup/restore.h"
 
+#include <xxhash.h>
+
 #include <random>
 #include <thread>
 
@@ -72,10 +74,24 @@ Result<void> check_lost_ranges(const ArchiveReader& archive, Version version, co
 
 Result<RestoreResult> restore_version(const Database& database, const ArchiveReader& archive, Version backup_version,
                                       const ClusterRestoreOptions& restore, const TransferOptions& options) {
-  const std::uint64_t backup_id = archive.get_summary().backup_id;
+  const ArchiveSummary summary = archive.get_summary();
+  const std::uint64_t backup_id = summary.backup_id;
   RETURN_IF_ERROR(check_lost_ranges(archive, backup_version, restore));
   Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(get_whole_key_space(), backup_version);
   RETURN_IF_ERROR(partitions);
+  std::uint64_t fingerprint = backup_id;
+  if (std::ranges::none_of(summary.intervals, [&](const RestorableInterval& interval) {
+        return interval.min_version <= backup_version && backup_version <= interval.max_version;
+      })) {
+    // The partitions of such a version can differ between two processes.
+    if (restore.part.count > 1) {
+      return make_error(ErrorCode::invalid_argument,
+                        "version {} is inside a gap of the archive, so --part cannot restore it", backup_version);
+    }
+    for (const ArchivePartition& partition : *partitions) {
+      fingerprint = XXH3_64bits_withSeed(partition.range.end.data(), partition.range.end.size(), fingerprint);
+    }
+  }
   const RangeReader read_range = create_range_reader(archive, backup_version);
   SessionEndTracker sessions;
   const RangeReader observe_range = sessions.observe_rows(read_range);
@@ -91,9 +107,9 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
   Result<RestoreState> state = begin_restore(database, backup_id, backup_version, options.request_timeout);
   RETURN_IF_ERROR(state);
   const auto load_rows = [&] -> Result<Version> {
-    Result<Version> version =
-        import_rows(database, {.job_name = derive_job_name("restore", get_whole_key_space()), .fingerprint = backup_id},
-                    convert_system_rows(read_range, state->skipped_count), *layout, options);
+    Result<Version> version = import_rows(
+        database, {.job_name = derive_job_name("restore", get_whole_key_space()), .fingerprint = fingerprint},
+        convert_system_rows(read_range, state->skipped_count), *layout, options);
     if (!version || *version == 0) return version;
     proto::CommitRequest request = create_restore_request(Restore::FINISH, backup_id, backup_version);
     request.mutable_admin()->mutable_restore()->set_session_sequence_floor(sessions.draw_sequence_floor());
@@ -111,10 +127,11 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
 
 }  // namespace
 
-Result<Version> find_newest_version(const ArchiveSummary& summary) {
-  if (!summary.intervals.empty()) return summary.intervals.back().max_version;
+Result<Version> find_newest_version(const ArchiveSummary& summary, bool allows_partial) {
+  const std::vector<RestorableInterval>& intervals = allows_partial ? summary.partial_intervals : summary.intervals;
+  if (!intervals.empty()) return intervals.back().max_version;
   return make_error(ErrorCode::invalid_argument,
-                    "no version of backup {:016x} is restorable: its first copy of the rows is incomplete",
+                    "no version of backup {:016x} is restorable: it has no complete copy of the rows",
                     summary.backup_id);
 }
 
@@ -141,7 +158,7 @@ Result<RestoreResult> restore_cluster(const Database& database, const ArchiveRea
     Result<RestoreState> state = read_restore_state({database, options.request_timeout});
     RETURN_IF_ERROR(state);
     if (!state->is_in_progress() || state->backup_id != archive.get_summary().backup_id) {
-      return find_newest_version(archive.get_summary());
+      return find_newest_version(archive.get_summary(), /*allows_partial=*/!restore.is_standby);
     }
     RETURN_IF_ERROR(archive.refresh_summary());
     return state->backup_version;

@@ -22,7 +22,8 @@ struct ClusterRestoreOptions {
 };
 
 // Fails if no version is restorable.
-Result<Version> find_newest_version(const ArchiveSummary& summary);
+// See ArchiveSummary::partial_intervals.
+Result<Version> find_newest_version(const ArchiveSummary& summary, bool allows_partial);
 
 proto::CommitRequest create_restore_request(proto::AdminRequest::Restore::Step step, std::uint64_t backup_id = 0,
                                             Version backup_version = 0);

@@ -12,6 +12,7 @@
 namespace tillerkv {
 
 namespace proto {
+class HistoryDescription;
 class ImportReply;
 class ImportRequest;
 }  // namespace proto
@@ -57,6 +58,8 @@ class Administration {
                                            proto::ImportReply& /*reply*/) {
     return make_error(ErrorCode::invalid_argument, "this store does not support imports");
   }
+  // Optional: describes the history that the FencedLog continues.
+  virtual void describe_history(proto::HistoryDescription& /*description*/) const {}
   virtual StoreStatus get_status() const = 0;
 };
 

@@ -21,6 +21,7 @@ class MemoryTarget final : public Target {
   Result<void> create_object(const std::string& name, std::string_view bytes) override {
     RETURN_IF_ERROR(inject_fault());
     if (objects.contains(name) && detects_conflicts) return make_error(ErrorCode::conflict, "{} exists", name);
+    if (objects.size() >= max_object_count) return make_error(ErrorCode::out_of_space, "{} does not fit", name);
     objects[name] = bytes;
     return inject_fault();
   }
@@ -45,6 +46,7 @@ class MemoryTarget final : public Target {
   std::string location = "memory";
   std::map<std::string, std::string> objects;
   bool detects_conflicts = true;
+  std::size_t max_object_count = SIZE_MAX;
   // Called before and after each change.
   std::function<Result<void>()> inject_fault = [] { return Result<void>(); };
 };

@@ -1,6 +1,7 @@
 #include "archive/format/row_file.h"
 
 #include "archive/format/framed_file.h"
+#include "archive/format/log_file.h"
 
 namespace tillerkv {
 namespace {
@@ -46,6 +47,12 @@ Result<void> read_row_file(Target& target, const proto::BackupFile& file, const 
     if (*entry == nullptr) return {};
     RETURN_IF_ERROR(visit_row((*entry)->key, (*entry)->value));
   }
+}
+
+// A log file has the same container as a row file.
+Result<void> verify_file(Target& target, const proto::BackupFile& file) {
+  return read_row_file(target, file, {"", std::string(kLogFileKeyEnd)},
+                       [](std::string_view, std::string_view) { return Result<void>(); });
 }
 
 }  // namespace tillerkv

@@ -1,5 +1,6 @@
 #include "archive/target/directory_target.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <mutex>
 #include <random>
@@ -12,6 +13,8 @@ namespace {
 
 // A write of a commit log on the same disk waits behind at most this much of each file. See journal/archive.md.
 constexpr std::size_t kMaxUnsyncedBytes = std::size_t{2} << 20;
+constexpr const char* kReserveName = "reserve";
+constexpr std::size_t kReserveBytes = std::size_t{1} << 20;
 
 bool is_absent(const std::string& path) {
   std::error_code error;
@@ -82,6 +85,20 @@ class DirectoryTarget final : public Target {
   }
 
   Result<void> remove_object(const std::string& name) override { return PosixFileSystem().remove_file(get_path(name)); }
+
+  Result<void> create_reserve() override {
+    std::error_code error;
+    if (!is_absent(get_path(kReserveName)) || std::filesystem::space(path_, error).available < 2 * kReserveBytes ||
+        error) {
+      return {};
+    }
+    // A file system may compress other content.
+    std::string bytes(kReserveBytes, '\0');
+    std::ranges::generate(bytes, std::mt19937(std::random_device()()));
+    return write_object(kReserveName, bytes);
+  }
+
+  Result<void> release_reserve() override { return remove_object(kReserveName); }
 
  private:
   Result<void> create_directory(const std::string& path) {

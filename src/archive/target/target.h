@@ -29,6 +29,9 @@ class Target {
                                                         const std::string& after_name) = 0;
   // Succeeds if the object is absent.
   virtual Result<void> remove_object(const std::string& name) = 0;
+  // A target that can become full sets a little space aside, if it has ample room, and frees it on request.
+  virtual Result<void> create_reserve() { return {}; }
+  virtual Result<void> release_reserve() { return {}; }
 
   std::string get_path(std::string_view name) const { return fmt::format("{}/{}", get_location(), name); }
 };

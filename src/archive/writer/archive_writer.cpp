@@ -4,7 +4,6 @@
 #include <set>
 
 #include "archive/format/row_file.h"
-#include "protocol/instance_id.h"
 
 namespace tillerkv {
 namespace {
@@ -26,27 +25,13 @@ void add_log_gap(proto::ArchiveState& state, Version version) {
   state.set_last_version(version);
 }
 
-Result<void> check_existing_archive(const proto::BackupManifest& header, const WriterIdentity& identity,
-                                    Version cluster_version, const std::string& location) {
-  if (header.cluster_id() != identity.cluster_id ||
-      !are_instances_compatible(header.instance_id(), identity.instance_id)) {
-    return make_error(ErrorCode::wrong_cluster, "{} is the archive of another cluster, {}; choose a new location",
-                      location, quote_key(header.cluster_id()));
-  }
-  if (header.state().last_version() <= cluster_version) return {};
-  return make_error(ErrorCode::wrong_cluster,
-                    "{} holds version {}, and the cluster has returned to version {}; choose a new location", location,
-                    header.state().last_version(), cluster_version);
-}
-
 }  // namespace
 
 bool ArchiveWriter::is_fenced(const WriterIdentity& identity) const {
   return identity.is_resuming && store_.get_manifest().get_state().writer_id() != identity.writer_id;
 }
 
-Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity,
-                                          const std::function<Result<Version>()>& confirm_version) {
+Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity, const HistorySource& confirm_history) {
   RETURN_IF_ERROR(store_.load_updates());
   update_ = store_.get_manifest().get_header();
   if (identity.is_resuming && update_.backup_id() == 0) {
@@ -57,10 +42,15 @@ Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity,
     return make_error(ErrorCode::session_fenced, "this writer is fenced: another one has opened the archive in {}",
                       target_.get_location());
   }
-  Result<Version> version = confirm_version();
-  RETURN_IF_ERROR(version);
+  const Result<ClusterHistory> history = confirm_history();
+  RETURN_IF_ERROR(history);
   if (update_.has_state()) {
-    RETURN_IF_ERROR(check_existing_archive(update_, identity, *version, target_.get_location()));
+    if (update_.cluster_id() != history->cluster_id) {
+      return make_error(ErrorCode::wrong_cluster, "{} is the archive of another cluster, {}; choose a new location",
+                        target_.get_location(), quote_key(update_.cluster_id()));
+    }
+    history_guard_.reset_point(update_.instance_id(), store_.get_manifest().get_history_point());
+    RETURN_IF_ERROR(history_guard_.accept_history(history_guard_.get_point(), *history));
   } else {
     auto names = target_.list_objects("", "");
     RETURN_IF_ERROR(names);
@@ -71,29 +61,49 @@ Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity,
                         target_.get_location());
     }
     update_.set_backup_id(identity.writer_id);
-    update_.set_cluster_id(identity.cluster_id);
+    update_.set_cluster_id(history->cluster_id);
+    history_guard_.reset_point(history->instance_id, history->get_point());
     update_.set_start_time_seconds(identity.start_time_seconds);
     update_.mutable_state()->set_retention_ms(kDefaultRetentionMs);
-    update_.mutable_state()->set_min_version(*version);
-    update_.mutable_state()->set_log_after_version(*version);
-    add_log_gap(*update_.mutable_state(), *version);
+    update_.mutable_state()->set_min_version(history->version);
+    update_.mutable_state()->set_log_after_version(history->version);
+    add_log_gap(*update_.mutable_state(), history->version);
   }
   proto::ArchiveState& state = *update_.mutable_state();
   epoch_ = state.epoch() + 1;
   file_count_ = (identity.writer_id % kFileNumberBaseCount) * kMaxFilesPerEpoch;
   state.set_epoch(epoch_);
+  if (state.expiry_time_ms() == 0) state.set_expiry_time_ms(state.last_time_ms());
+  const bool has_shorter_retention = policy_.retention_ms != 0 && policy_.retention_ms < state.retention_ms();
   if (policy_.retention_ms != 0) state.set_retention_ms(policy_.retention_ms);
   policy_.retention_ms = state.retention_ms();
-  update_.set_instance_id(identity.instance_id);
+  update_.set_instance_id(history->instance_id);
   state.set_writer_id(identity.writer_id);
+  encode_history_point(history_guard_.get_point(), update_);
+  return store_claim(has_shorter_retention);
+}
+
+Result<void> ArchiveWriter::store_claim(bool has_shorter_retention) {
+  if (has_shorter_retention) RETURN_IF_ERROR(target_.release_reserve());
+  Result<void> result = store_.append_update(update_);
+  if (result || result.error().code != ErrorCode::out_of_space) return result;
+  // A full disk has no room for the manifest that unlists the expired files, so they are removed first.
+  proto::ArchiveState state = update_.state();
+  const std::vector<BackupFilePtr> files = plan_expiry(store_.get_manifest(), policy_, state.last_time_ms(), state);
+  if (files.empty()) return result;
+  *update_.mutable_state() = state;
+  for (const BackupFilePtr& file : files) {
+    RETURN_IF_ERROR(target_.remove_object(get_file_name(*file)));
+    *update_.add_removed_files() = *file;
+  }
   return store_.append_update(update_);
 }
 
-Result<void> ArchiveWriter::open_archive(const WriterIdentity& identity,
-                                         const std::function<Result<Version>()>& confirm_version) {
+Result<void> ArchiveWriter::open_archive(const WriterIdentity& identity, const HistorySource& confirm_history) {
   const std::lock_guard lock(mutex_);
   for (int attempt = 1;; ++attempt) {
-    Result<void> result = claim_archive(identity, confirm_version);
+    Result<void> result = claim_archive(identity, confirm_history);
+    update_.clear_removed_files();
     if (result) return identity.is_resuming ? result : store_.check_fencing(identity.writer_id);
     // The number may have been taken by a delayed write of this writer, so only the loaded manifest shows a fence.
     if (result.error().code != ErrorCode::session_fenced || is_fenced(identity) || attempt == kMaxClaimAttempts)
@@ -125,6 +135,40 @@ Result<void> ArchiveWriter::remove_orphaned_files() {
   return {};
 }
 
+Result<std::vector<std::string>> ArchiveWriter::mark_missing_files() {
+  std::vector<BackupFilePtr> files = inspect_manifest(&ArchiveManifest::list_files);
+  auto names = target_.list_objects("", "");
+  RETURN_IF_ERROR(names);
+  std::erase_if(files, [&](const BackupFilePtr& file) {
+    if (file->is_damaged() || std::ranges::binary_search(*names, get_file_name(*file))) return true;
+    const Result<std::string> content = target_.read_object(get_file_name(*file), 0, 1);
+    return content || content.error().code != ErrorCode::corruption;
+  });
+  RETURN_IF_ERROR(mark_damaged_files(files));
+  names->clear();
+  for (const BackupFilePtr& file : files) names->push_back(get_file_name(*file));
+  return names;
+}
+
+// The files stay listed, since their intact blocks still serve reads.
+Result<void> ArchiveWriter::mark_damaged_files(std::span<const BackupFilePtr> files) {
+  if (files.empty()) return {};
+  const std::lock_guard lock(mutex_);
+  proto::BackupManifest marks;
+  marks.set_previous_checksum(0);
+  for (const BackupFilePtr& file : files) {
+    proto::BackupFile& marked = *(is_log_file(*file) ? marks.add_log_files() : marks.add_files()) = *file;
+    marked.set_is_damaged(true);
+    add_damage_gap(marked, *update_.mutable_state());
+  }
+  // A follower must not see an open gap that later files already cover.
+  ArchiveManifest manifest = store_.get_manifest();
+  manifest.apply_update(marks);
+  close_covered_gaps(manifest, /*unreadable_version=*/0, *update_.mutable_state());
+  update_.MergeFrom(marks);
+  return commit_update();
+}
+
 Result<void> ArchiveWriter::write_file(proto::BackupFile& file, std::string_view content) {
   file.set_epoch(epoch_);
   file.set_number(++file_count_);
@@ -135,14 +179,16 @@ Result<void> ArchiveWriter::commit_update() {
   if (!commit_result_) return commit_result_;
   const std::vector<RestorableInterval> intervals = store_.get_manifest().list_intervals();
   for (proto::BackupFile& file : *update_.mutable_files()) {
+    if (file.is_damaged()) continue;
     file.set_min_version(std::max(file.version(), intervals.empty() ? 0 : intervals.back().max_version + 1));
   }
+  encode_history_point(history_guard_.get_point(), update_);
   commit_result_ = store_.append_update(std::move(update_));
   update_ = store_.get_manifest().get_header();
   return commit_result_;
 }
 
-Result<void> ArchiveWriter::append_log(LogFileBuilder log, Version last_version, std::uint64_t last_time_ms) {
+Result<void> ArchiveWriter::append_log(LogFileBuilder log, Version last_version, const proto::ArchiveState& times) {
   EncodedLogFile encoded;
   if (log.get_byte_count() > 0) {
     encoded = std::move(log).finish_file();
@@ -154,7 +200,13 @@ Result<void> ArchiveWriter::append_log(LogFileBuilder log, Version last_version,
   if (!encoded.content.empty()) *update_.add_log_files() = encoded.file;
   state.mutable_gaps()->Add(encoded.imports.begin(), encoded.imports.end());
   state.set_last_version(last_version);
-  state.set_last_time_ms(last_time_ms);
+  state.set_last_time_ms(times.last_time_ms());
+  state.set_expiry_time_ms(times.expiry_time_ms());
+  state.set_history_time_ms(times.history_time_ms());
+  state.clear_ambiguous_times();
+  for (const proto::TimeInterval& interval : times.ambiguous_times()) {
+    if (interval.max_time_ms() >= state.min_time_ms()) *state.add_ambiguous_times() = interval;
+  }
   return commit_update();
 }
 
@@ -187,15 +239,26 @@ Result<bool> ArchiveWriter::commit_removal(std::span<const BackupFilePtr> files,
 }
 
 Result<bool> ArchiveWriter::merge_log() {
-  const auto files =
-      inspect_manifest([&](const ArchiveManifest& manifest) { return plan_log_merge(manifest, policy_); });
+  auto files = inspect_manifest([&](const ArchiveManifest& manifest) { return plan_log_merge(manifest, policy_); });
   if (files.empty()) return false;
   Result<EncodedLogFile> merged = merge_log_files(target_, files);
+  if (!merged) {
+    std::erase_if(files, [&](const BackupFilePtr& file) {
+      const Result<void> result = verify_file(target_, *file);
+      return result || result.error().code == ErrorCode::unavailable;
+    });
+    RETURN_IF_ERROR(mark_damaged_files(files));
+  }
   RETURN_IF_ERROR(merged);
   RETURN_IF_ERROR(write_file(merged->file, merged->content));
   std::unique_lock lock(mutex_);
   *update_.add_log_files() = merged->file;
   return commit_removal(files, lock);
+}
+
+Result<void> ArchiveWriter::create_reserve() {
+  RETURN_IF_ERROR(check_target());
+  return target_.create_reserve();
 }
 
 Result<bool> ArchiveWriter::expire_files(std::uint64_t now_ms) {

@@ -5,13 +5,12 @@
 
 #include "archive/format/log_file_builder.h"
 #include "archive/manifest_store.h"
+#include "archive/writer/history_guard.h"
 #include "archive/writer/planning.h"
 
 namespace tillerkv {
 
 struct WriterIdentity {
-  std::string cluster_id;
-  std::uint64_t instance_id = 0;
   std::uint64_t writer_id = 0;  // Random, and not 0.
   std::int64_t start_time_seconds = 0;
   // This writer has opened the archive before, so it must not take it back from another one.
@@ -19,19 +18,27 @@ struct WriterIdentity {
 };
 
 // Changes a continuous archive. It reads no clock and starts no thread. The methods may run concurrently, but none
-// with itself, append_log not with skip_log, and merge_log not with expire_files. After a failed write of a manifest,
-// every change fails, and the archive must be opened again.
+// with itself, append_log not with skip_log, and no two of merge_log, expire_files and mark_missing_files. After a
+// failed write of a manifest, every change fails, and the archive must be opened again.
 class ArchiveWriter {
  public:
-  ArchiveWriter(Target& target, const ArchivePolicy& policy) : target_(target), policy_(policy), store_(target) {}
+  using HistorySource = std::function<Result<ClusterHistory>()>;
 
-  // Creates the archive, or fences its writer. `confirm_version` yields the cluster's current version.
-  Result<void> open_archive(const WriterIdentity& identity, const std::function<Result<Version>()>& confirm_version);
+  ArchiveWriter(Target& target, const ArchivePolicy& policy)
+      : target_(target), policy_(policy), history_guard_(target.get_location()), store_(target) {}
+
+  // Creates the archive, or fences its writer. Fails with wrong_cluster unless the history that `confirm_history`
+  // yields contains the archive's.
+  Result<void> open_archive(const WriterIdentity& identity, const HistorySource& confirm_history);
+  // All data must pass this guard before it is added.
+  HistoryGuard& get_history_guard() { return history_guard_; }
+  // Records a gap for each listed file that the target lacks, and returns their names.
+  Result<std::vector<std::string>> mark_missing_files();
   // Removes the files that earlier writers wrote and did not publish, or unlisted and did not remove.
   Result<void> remove_orphaned_files();
 
-  // `log` holds all batches from the archive's last version through `last_version`. See ArchiveState.last_time_ms.
-  Result<void> append_log(LogFileBuilder log, Version last_version, std::uint64_t last_time_ms);
+  // `log` holds all batches from the archive's last version through `last_version`. `times` is as from TimeTracker.
+  Result<void> append_log(LogFileBuilder log, Version last_version, const proto::ArchiveState& times);
   // Records that the commits from the archive's last version through `version` cannot be read.
   Result<void> skip_log(Version version);
   // Writes the packed `rows` of `file`, which has a range, a version and a time. The next manifest lists it.
@@ -40,9 +47,11 @@ class ArchiveWriter {
   // Lists the added row files, and ends the gaps that they cover; see close_covered_gaps.
   Result<void> publish_row_files(Version unreadable_version = 0);
 
-  // Both return whether they have removed files.
+  // Both return whether they have removed files. A merge that fails at a damaged file records its gap.
   Result<bool> merge_log();
   Result<bool> expire_files(std::uint64_t now_ms);
+  // See Target::create_reserve. A writer with a shorter retention period releases it.
+  Result<void> create_reserve();
 
   // Requires that the archive is open.
   const ArchivePolicy& get_policy() const { return policy_; }
@@ -55,7 +64,9 @@ class ArchiveWriter {
 
  private:
   bool is_fenced(const WriterIdentity& identity) const;
-  Result<void> claim_archive(const WriterIdentity& identity, const std::function<Result<Version>()>& confirm_version);
+  Result<void> claim_archive(const WriterIdentity& identity, const HistorySource& confirm_history);
+  Result<void> store_claim(bool has_shorter_retention);
+  Result<void> mark_damaged_files(std::span<const BackupFilePtr> files);
   // Fails unless the target still holds this archive, as a mount can change that.
   Result<void> check_target() const;
   Result<void> write_file(proto::BackupFile& file, std::string_view content);
@@ -65,6 +76,7 @@ class ArchiveWriter {
 
   Target& target_;
   ArchivePolicy policy_;
+  HistoryGuard history_guard_;
   std::uint64_t epoch_ = 0;
   std::atomic<std::uint64_t> file_count_ = 0;
 

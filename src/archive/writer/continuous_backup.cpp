@@ -40,7 +40,7 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, T
       policy_(writer.get_policy()),
       options_(std::move(options)),
       client_(source_.databases.front(), options_.request_timeout),
-      receiver_(client_, writer) {
+      receiver_(source_.databases.front(), options_, writer) {
   start_task("read the log", kFullBufferDelay, [this] { return receiver_.receive_page(); });
   start_task("confirm the cluster's version", kPollInterval, [this]() -> Result<bool> {
     RETURN_IF_ERROR(receiver_.sample_version());
@@ -49,16 +49,7 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, T
   start_task("write the log", kFlushInterval, [this] { return flush_log(); });
   start_task("copy missing rows", kPollInterval, [this] { return copy_gap_rows(); });
   start_task("copy stale rows", choose_planning_interval(policy_), [this] { return copy_stale_rows(); });
-  start_task("merge or remove files", kFlushInterval,
-             [this, expiry_time = Instant(), may_have_orphans = true]() mutable -> Result<bool> {
-               if (may_have_orphans) RETURN_IF_ERROR(writer_.remove_orphaned_files());
-               may_have_orphans = false;
-               if (const Instant now = std::chrono::steady_clock::now(); now >= expiry_time) {
-                 expiry_time = now + choose_planning_interval(policy_);
-                 RETURN_IF_ERROR(writer_.expire_files(get_unix_time_ms()));
-               }
-               return writer_.merge_log();
-             });
+  start_task("merge or remove files", kFlushInterval, [this] { return maintain_files(); });
 }
 
 ContinuousBackup::~ContinuousBackup() {
@@ -69,6 +60,11 @@ ContinuousBackup::~ContinuousBackup() {
 Result<void> ContinuousBackup::get_result() const {
   const std::lock_guard lock(mutex_);
   return result_;
+}
+
+std::optional<ArchiveProgress> ContinuousBackup::get_progress() const {
+  const std::lock_guard lock(mutex_);
+  return progress_;
 }
 
 void ContinuousBackup::stop_tasks(const Error& error) {
@@ -105,13 +101,42 @@ Result<bool> ContinuousBackup::flush_log() {
         versions->after_version + 1, versions->last_version));
   }
   pin_imports();
+  if (has_checked_files_) update_progress();
   return receiver_.needs_flush();
+}
+
+void ContinuousBackup::update_progress() {
+  const std::vector<RestorableInterval> intervals = writer_.inspect_manifest(&ArchiveManifest::list_intervals);
+  ArchiveProgress progress{.max_version = intervals.empty() ? 0 : intervals.back().max_version,
+                           .cluster_version = writer_.get_history_guard().get_point().version,
+                           .gap_end_time_ms = intervals.size() > 1 ? intervals.back().min_time_ms : 0};
+  progress.completion_time = receiver_.take_completion_time(progress.max_version);
+  const std::lock_guard lock(mutex_);
+  if (!progress.completion_time && progress_) progress.completion_time = progress_->completion_time;
+  progress_ = progress;
+}
+
+Result<bool> ContinuousBackup::maintain_files() {
+  if (const Instant now = std::chrono::steady_clock::now(); now >= next_planning_time_) {
+    const Result<std::vector<std::string>> missing_names = writer_.mark_missing_files();
+    RETURN_IF_ERROR(missing_names);
+    has_checked_files_ = true;
+    for (const std::string& name : *missing_names) {
+      options_.report_progress(fmt::format("the archive has a gap: its file {} is missing", name));
+    }
+    next_planning_time_ = now + choose_planning_interval(policy_);
+    RETURN_IF_ERROR(writer_.expire_files(get_unix_time_ms()));
+    RETURN_IF_ERROR(writer_.create_reserve());
+  }
+  if (may_have_orphans_) RETURN_IF_ERROR(writer_.remove_orphaned_files());
+  may_have_orphans_ = false;
+  return writer_.merge_log();
 }
 
 // A pin also keeps all later versions.
 void ContinuousBackup::pin_imports() {
   const std::vector<proto::ArchiveGap> gaps = writer_.inspect_manifest(list_open_gaps);
-  const auto oldest = std::ranges::find_if(gaps, &proto::ArchiveGap::is_import);
+  const auto oldest = std::ranges::find_if(gaps, is_import_gap);
   import_pin_ = oldest == gaps.end() ? nullptr : std::make_unique<VersionPin>(client_, oldest->copy_version());
 }
 
@@ -120,15 +145,17 @@ Result<bool> ContinuousBackup::copy_gap_rows() {
   if (gaps.empty()) return false;
   const proto::ArchiveGap& gap = gaps.front();
   TransferOptions options = options_;
-  if (gap.is_import()) options.request_timeout = std::min(options.request_timeout, kImportReadTimeout);
+  const bool is_import = is_import_gap(gap);
+  if (is_import) options.request_timeout = std::min(options.request_timeout, kImportReadTimeout);
   const auto copy_missing_rows = [&](std::optional<Version> version) {
     const std::vector<KeyRange> ranges = writer_.inspect_manifest([&](const ArchiveManifest& manifest) {
       return list_missing_ranges(manifest, gap, version.value_or(UINT64_MAX));
     });
-    return copy_rows(source_, ranges, version, options, std::bind_front(&ArchiveWriter::add_row_file, &writer_));
+    return copy_rows(source_, writer_.get_history_guard(), ranges, version, options,
+                     std::bind_front(&ArchiveWriter::add_row_file, &writer_));
   };
-  Result<void> result = copy_missing_rows(gap.is_import() ? std::optional(gap.copy_version()) : std::nullopt);
-  const auto is_unreadable = [&] { return !result && gap.is_import() && is_version_unreadable(result.error()); };
+  Result<void> result = copy_missing_rows(is_import ? std::optional(gap.copy_version()) : std::nullopt);
+  const auto is_unreadable = [&] { return !result && is_import && is_version_unreadable(result.error()); };
   if (is_unreadable()) {
     // An outage gives the same errors, so only a failure after a successful read of the same rows is final.
     RETURN_IF_ERROR(copy_missing_rows(std::nullopt));
@@ -151,10 +178,11 @@ Result<bool> ContinuousBackup::copy_stale_rows() {
   if (ranges.empty()) return false;
   // Nothing waits for this copy, so one thread spares the cluster.
   const TransferOptions options{1, options_.max_bytes_per_second, options_.request_timeout};
-  RETURN_IF_ERROR(copy_rows(source_, ranges, std::nullopt, options, [&](proto::BackupFile file, std::string_view rows) {
-    // The older files of a lost shard are its only copy.
-    return file.is_lost() ? Result<void>() : writer_.add_row_file(std::move(file), rows);
-  }));
+  RETURN_IF_ERROR(copy_rows(source_, writer_.get_history_guard(), ranges, std::nullopt, options,
+                            [&](proto::BackupFile file, std::string_view rows) {
+                              // The older files of a lost shard are its only copy.
+                              return file.is_lost() ? Result<void>() : writer_.add_row_file(std::move(file), rows);
+                            }));
   RETURN_IF_ERROR(writer_.publish_row_files());
   return false;
 }

@@ -9,6 +9,15 @@
 
 namespace tillerkv {
 
+// What the archive can restore.
+struct ArchiveProgress {
+  Version max_version = 0;  // 0: nothing.
+  // Every commit that was acknowledged before this time is restorable.
+  std::optional<Instant> completion_time;
+  Version cluster_version = 0;
+  std::uint64_t gap_end_time_ms = 0;  // Of the newest gap; 0 without one.
+};
+
 // Runs the tasks of an opened archive on threads of its own: they follow the log, copy the rows of gaps and stale
 // files, merge and expire. Each reports its errors as progress and repeats, except that a failed write of the log stops
 // all. Destruction closes the databases of `source`, which interrupts their requests.
@@ -19,6 +28,8 @@ class ContinuousBackup {
 
   // Fails once the tasks have stopped.
   Result<void> get_result() const;
+  // Empty before the first write. It does not wait for the target.
+  std::optional<ArchiveProgress> get_progress() const;
 
  private:
   // Calls `run_step` every `interval`, and at once after it has returned true.
@@ -26,6 +37,8 @@ class ContinuousBackup {
   void stop_tasks(const Error& error);
 
   Result<bool> flush_log();
+  void update_progress();
+  Result<bool> maintain_files();
   void pin_imports();
   Result<bool> copy_gap_rows();
   Result<bool> copy_stale_rows();
@@ -37,10 +50,14 @@ class ContinuousBackup {
   client::RawClient client_;
   LogReceiver receiver_;
   std::unique_ptr<VersionPin> import_pin_;
+  bool may_have_orphans_ = true;
+  Instant next_planning_time_;
+  std::atomic<bool> has_checked_files_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable stop_condition_;
   Result<void> result_;
+  std::optional<ArchiveProgress> progress_;
   std::vector<std::jthread> threads_;
 };
 

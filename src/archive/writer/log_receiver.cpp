@@ -1,7 +1,6 @@
 #include "archive/writer/log_receiver.h"
 
 #include "archive/timestamps.h"
-#include "client/feed/log_page.h"
 
 namespace tillerkv {
 namespace {
@@ -9,18 +8,36 @@ namespace {
 constexpr std::size_t kMaxBufferBytes = std::size_t{64} << 20;
 constexpr std::size_t kMaxSampleCount = 1024;
 
+void append_sample(std::deque<ClockSample>& samples, const ClockSample& sample) {
+  if (samples.size() == kMaxSampleCount) samples.pop_back();
+  samples.push_back(sample);
+}
+
 }  // namespace
 
-LogReceiver::LogReceiver(client::RawClient client, ArchiveWriter& writer)
-    : client_(std::move(client)), writer_(writer) {
-  const proto::ArchiveState state = writer.inspect_manifest(&ArchiveManifest::get_state);
-  last_version_ = state.last_version();
-  last_time_ms_ = std::min(state.last_time_ms(), get_unix_time_ms());
-}
+LogReceiver::LogReceiver(Database database, const TransferOptions& options, ArchiveWriter& writer)
+    : database_(std::move(database)),
+      options_(options),
+      client_(database_, options.request_timeout),
+      writer_(writer),
+      last_version_(writer.inspect_manifest(&ArchiveManifest::get_state).last_version()),
+      times_(writer.inspect_manifest(&ArchiveManifest::get_state)) {}
 
 bool LogReceiver::needs_flush() {
   const std::lock_guard lock(mutex_);
   return buffer_.get_byte_count() >= kMaxBufferBytes || skipped_version_ != 0 || !buffer_result_;
+}
+
+Result<bool> LogReceiver::check_page_history(const client::LogPage& page, std::uint64_t connection_count) {
+  HistoryGuard& guard = writer_.get_history_guard();
+  const RecordHeader last = page.records.empty() ? RecordHeader() : page.records.back()->get_header();
+  const auto has_same_connection = [&] { return database_.get_statistics().connection_count == connection_count; };
+  if (has_same_connection() && connection_count == confirmed_connection_count_ &&
+      guard.accept_record(last.epoch, last.last_version) && guard.get_point().version >= page.version) {
+    return true;
+  }
+  RETURN_IF_ERROR(sample_version());
+  return has_same_connection() && guard.accept_record(last.epoch, page.version);
 }
 
 Result<bool> LogReceiver::receive_page() {
@@ -28,30 +45,53 @@ Result<bool> LogReceiver::receive_page() {
   std::unique_lock lock(mutex_);
   const client::LogQuery query{.after_version = last_version_};
   lock.unlock();
+  const std::uint64_t connection_count = database_.get_statistics().connection_count;
   Result<client::LogPage> page = client::read_log_page(client_, query).wait();
   if (!page && page.error().code == ErrorCode::transaction_too_old) {
-    Result<Version> version = client_.confirm_version().wait();
-    RETURN_IF_ERROR(version);
+    Result<ClusterHistory> history = writer_.get_history_guard().confirm_history(client_);
+    RETURN_IF_ERROR(history);
     lock.lock();
-    skipped_version_ = *version;
+    skipped_version_ = history->version;
     return false;
   }
   RETURN_IF_ERROR(page);
+  const Result<bool> is_confirmed = check_page_history(*page, connection_count);
+  RETURN_IF_ERROR(is_confirmed);
+  if (!*is_confirmed) return true;
+  const Instant now = std::chrono::steady_clock::now();
   lock.lock();
   for (const LogRecordPtr& record : page->records) {
     if (buffer_result_) buffer_result_ = buffer_.add_batch(convert_log_record(*record));
+    times_.add_record(record->get_header(), now);
   }
   last_version_ = page->version;
-  last_time_ms_ = std::max(last_time_ms_, page->commit_time_ms);
   return true;
 }
 
 Result<void> LogReceiver::sample_version() {
-  const std::uint64_t time_ms = get_unix_time_ms();
-  Result<Version> version = client_.confirm_version().wait();
-  RETURN_IF_ERROR(version);
-  const std::lock_guard lock(mutex_);
-  if (samples_.size() < kMaxSampleCount) samples_.push_back({*version, time_ms});
+  const std::lock_guard sample_lock(sample_mutex_);
+  const std::uint64_t connection_count = database_.get_statistics().connection_count;
+  const Instant start_time = std::chrono::steady_clock::now();
+  Result<ClusterHistory> history = writer_.get_history_guard().confirm_history(client_);
+  RETURN_IF_ERROR(history);
+  std::unique_lock lock(mutex_);
+  const ClockSample sample{.version = history->version,
+                           .clock_time_ms = history->get_clock_time_ms(),
+                           .commit_time_ms = history->description.commit_time_ms(),
+                           .writer_time_ms = get_unix_time_ms(),
+                           .start_time = start_time,
+                           .end_time = std::chrono::steady_clock::now()};
+  const bool has_clock_failed = times_.check_sample(sample);
+  append_sample(samples_, sample);
+  lock.unlock();
+  confirmed_connection_count_ = connection_count;
+  if (has_clock_failed) {
+    options_.report_progress(fmt::format(
+        "a clock has stepped or is wrong, so --time refuses the affected times: the cluster has {}, its last commit "
+        "{}, "
+        "and this machine {}",
+        format_time(sample.clock_time_ms), format_time(sample.commit_time_ms), format_time(sample.writer_time_ms)));
+  }
   return {};
 }
 
@@ -59,18 +99,27 @@ Result<std::optional<LogInterval>> LogReceiver::flush_buffer() {
   std::unique_lock lock(mutex_);
   if (!buffer_result_) return std::unexpected(buffer_result_.error());
   for (; !samples_.empty() && samples_.front().version <= last_version_; samples_.pop_front()) {
-    last_time_ms_ = std::max(last_time_ms_, samples_.front().time_ms);
+    times_.complete_sample(samples_.front());
+    append_sample(flushed_samples_, samples_.front());
   }
   LogFileBuilder log = std::exchange(buffer_, {});
   const LogInterval skipped{last_version_, skipped_version_};
-  const std::uint64_t last_time_ms = last_time_ms_;
+  const proto::ArchiveState times = times_.advance_state();
   lock.unlock();
-  RETURN_IF_ERROR(writer_.append_log(std::move(log), skipped.after_version, last_time_ms));
+  RETURN_IF_ERROR(writer_.append_log(std::move(log), skipped.after_version, times));
   if (skipped.last_version == 0) return std::nullopt;
   RETURN_IF_ERROR(writer_.skip_log(skipped.last_version));
   lock.lock();
   last_version_ = std::exchange(skipped_version_, 0);
   return skipped;
+}
+
+std::optional<Instant> LogReceiver::take_completion_time(Version version) {
+  std::optional<Instant> time;
+  for (; !flushed_samples_.empty() && flushed_samples_.front().version <= version; flushed_samples_.pop_front()) {
+    time = flushed_samples_.front().start_time;
+  }
+  return time;
 }
 
 }  // namespace tillerkv

@@ -16,19 +16,22 @@ Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target&
   TargetClaim claim(target, backup_id);
   RETURN_IF_ERROR(claim.acquire_target());
   const client::RawClient client(source.databases.front(), options.request_timeout);
-  Result<Version> version = client.confirm_version().wait();
-  RETURN_IF_ERROR(version);
-  const VersionPin pin(client, *version);
+  const Result<ClusterHistory> history = confirm_history(client).wait();
+  RETURN_IF_ERROR(history);
+  const Version version = history->version;
+  const VersionPin pin(client, version);
   // Without this check, a missing role would be reported only after many user rows have been copied.
-  RETURN_IF_ERROR(check_backup_role(client, *version));
+  RETURN_IF_ERROR(check_backup_role(client, version));
 
   proto::BackupManifest manifest;
   manifest.set_backup_id(backup_id);
-  manifest.set_version(*version);
+  manifest.set_version(version);
   manifest.set_start_time_seconds(std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
-  ClusterDescription cluster = source.describe_cluster();
-  manifest.set_cluster_id(cluster.cluster_id);
-  manifest.set_instance_id(cluster.topology.instance_id());
+  manifest.set_cluster_id(history->cluster_id);
+  manifest.set_instance_id(history->instance_id);
+  encode_history_point(history->get_point(), manifest);
+  HistoryGuard guard(target.get_location());
+  guard.reset_point(history->instance_id, history->get_point());
   std::mutex mutex;
   TransferTotals totals;
   const auto write_file = [&](proto::BackupFile file, std::string_view rows) {
@@ -40,8 +43,7 @@ Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target&
     lock.unlock();
     return target.write_object(get_file_name(file), content);
   };
-  RETURN_IF_ERROR(
-      copy_rows({source.databases, [&] { return cluster; }}, {{get_whole_key_space()}}, *version, options, write_file));
+  RETURN_IF_ERROR(copy_rows(source, guard, {{get_whole_key_space()}}, version, options, write_file));
   std::vector<std::string> names;
   for (const proto::BackupFile& file : manifest.files()) names.push_back(get_file_name(file));
   RETURN_IF_ERROR(claim.check_files(std::move(names)));

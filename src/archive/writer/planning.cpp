@@ -19,7 +19,12 @@ void append_range(std::vector<KeyRange>& ranges, const KeyRange& range) {
 std::vector<FileSlice> select_gap_slices(const ArchiveManifest& manifest, const proto::ArchiveGap& gap) {
   const KeyRange range{gap.range().begin(), gap.range().end()};
   std::vector<BackupFilePtr> files = manifest.list_row_files(range);
-  std::erase_if(files, [&](const BackupFilePtr& file) { return file->version() < gap.copy_version(); });
+  std::erase_if(files, [&](const BackupFilePtr& file) {
+    // An idle cluster never reaches such a min_version.
+    const bool needs_later_commit =
+        file->min_version() > std::max(file->version(), manifest.get_state().last_version());
+    return file->version() < gap.copy_version() || file->is_damaged() || needs_later_commit;
+  });
   std::ranges::reverse(files);
   return assign_slices(range, files);
 }
@@ -44,15 +49,33 @@ std::vector<KeyRange> list_missing_ranges(const ArchiveManifest& manifest, const
 void close_covered_gaps(const ArchiveManifest& manifest, Version unreadable_version, proto::ArchiveState& state) {
   for (proto::ArchiveGap& gap : *state.mutable_gaps()) {
     const Version max_version =
-        gap.is_import() && gap.copy_version() != unreadable_version ? gap.copy_version() : UINT64_MAX;
+        is_import_gap(gap) && gap.copy_version() != unreadable_version ? gap.copy_version() : UINT64_MAX;
     if (gap.end_version() != 0 || !list_missing_ranges(manifest, gap, max_version).empty()) continue;
     for (const FileSlice& slice : select_gap_slices(manifest, gap)) {
-      gap.set_end_version(std::max(gap.end_version(), slice.file->version()));
+      gap.set_end_version(std::max({gap.end_version(), slice.file->version(), slice.file->min_version()}));
       gap.set_end_time_ms(std::max(gap.end_time_ms(), slice.file->time_ms()));
     }
   }
-  erase_gaps(state,
-             [](const proto::ArchiveGap& gap) { return gap.is_import() && gap.end_version() == gap.first_version(); });
+  erase_gaps(state, [](const proto::ArchiveGap& gap) {
+    return gap.is_import() && gap.end_version() != 0 && gap.end_version() <= gap.first_version();
+  });
+}
+
+void add_damage_gap(const proto::BackupFile& file, proto::ArchiveState& state) {
+  const bool is_log = is_log_file(file);
+  const Version first_version = is_log ? file.after_version() + 1 : std::max(file.version(), file.min_version());
+  const std::uint64_t first_time_ms = is_log ? file.first_time_ms() : file.time_ms();
+  proto::ArchiveGap& gap = *state.add_gaps();
+  gap.set_is_import(true);
+  gap.set_is_damage(true);
+  gap.set_first_version(std::min(first_version, state.last_version() + 1));
+  gap.set_previous_time_ms(std::min(std::max<std::uint64_t>(first_time_ms, 1) - 1, state.last_time_ms()));
+  gap.mutable_range()->set_begin(file.begin());
+  gap.mutable_range()->set_end(is_log ? std::string(kKeySpaceEnd) : file.end());
+  gap.set_copy_version(file.version());
+  std::stable_sort(
+      state.mutable_gaps()->begin(), state.mutable_gaps()->end(),
+      [](const auto& first, const auto& second) { return first.first_version() < second.first_version(); });
 }
 
 std::vector<KeyRange> list_stale_ranges(const ArchiveManifest& manifest, const ArchivePolicy& policy) {
@@ -91,14 +114,14 @@ std::vector<BackupFilePtr> plan_log_merge(const ArchiveManifest& manifest, const
   std::size_t remaining_count = manifest.get_log_files().size();
   for (const auto& [version, file] : manifest.get_log_files()) {
     if (remaining_count-- <= policy.unmerged_file_count) break;
-    const bool is_large = 2 * file->payload_bytes() >= policy.merged_log_bytes;
-    if (!group.empty() && (is_large || file->merge_level() != group.front()->merge_level())) group.clear();
+    const bool is_final = 2 * file->payload_bytes() >= policy.merged_log_bytes || file->is_damaged();
+    if (!group.empty() && (is_final || file->merge_level() != group.front()->merge_level())) group.clear();
     if (!group.empty() &&
         file->time_ms() > group.front()->first_time_ms() + policy.retention_ms / kLogFilesPerRetention) {
       if (group.size() > 1) return group;
       group.clear();
     }
-    if (is_large) continue;
+    if (is_final) continue;
     group_bytes = (group.empty() ? 0 : group_bytes) + file->payload_bytes();
     group.push_back(file);
     if (group.size() >= policy.merge_file_count || group_bytes >= policy.merged_log_bytes) return group;
@@ -112,7 +135,8 @@ std::vector<BackupFilePtr> plan_expiry(const ArchiveManifest& manifest, const Ar
   const ArchiveManifest::LogFiles& log_files = manifest.get_log_files();
   if (intervals.empty() || log_files.empty()) return {};
   // One clock that is ahead, the writer's or the cluster's, expires nothing early.
-  now_ms = std::min(now_ms, log_files.rbegin()->second->time_ms());
+  // Nor do both, since expiry_time_ms advances by a monotonic clock.
+  now_ms = std::min({now_ms, log_files.rbegin()->second->time_ms(), state.expiry_time_ms()});
   BackupFilePtr newest_expired;
   for (const auto& [version, file] : log_files) {
     if (file->time_ms() + policy.retention_ms > now_ms || version > intervals.back().max_version) break;
@@ -122,7 +146,9 @@ std::vector<BackupFilePtr> plan_expiry(const ArchiveManifest& manifest, const Ar
   state.set_min_version(newest_expired->version());
   state.set_min_time_ms(newest_expired->time_ms());
 
-  const auto interval = std::ranges::lower_bound(intervals, state.min_version(), {}, &RestorableInterval::max_version);
+  const std::vector<RestorableInterval> partial_intervals = manifest.list_partial_intervals();
+  const auto interval =
+      std::ranges::lower_bound(partial_intervals, state.min_version(), {}, &RestorableInterval::max_version);
   const Version oldest_version = std::max(interval->min_version, state.min_version());
   std::set<BackupFilePtr> needed_files;
   Version log_after_version = state.min_version();

@@ -3,7 +3,6 @@
 #include <random>
 #include <set>
 
-#include "archive/timestamps.h"
 #include "archive/writer/version_pin.h"
 #include "protocol/lost_ranges.h"
 
@@ -54,9 +53,9 @@ Result<void> check_backup_role(const client::RawClient& client, Version version)
   return make_error(ErrorCode::permission_denied, "a backup needs the admin role, to read outcomes and sessions");
 }
 
-Result<void> copy_rows(const BackupSource& source, std::span<const KeyRange> ranges, std::optional<Version> version,
-                       const TransferOptions& options, const RowFileSink& sink) {
-  const proto::Topology topology = source.describe_cluster().topology;
+Result<void> copy_rows(const BackupSource& source, HistoryGuard& guard, std::span<const KeyRange> ranges,
+                       std::optional<Version> version, const TransferOptions& options, const RowFileSink& sink) {
+  const proto::Topology topology = source.fetch_topology();
   const std::vector<KeyRange> lost_ranges = list_lost_ranges(topology);
   const auto is_lost = [&](const KeyRange& range) {
     return std::ranges::any_of(
@@ -66,29 +65,28 @@ Result<void> copy_rows(const BackupSource& source, std::span<const KeyRange> ran
   // Adjacent shards are often on the same servers.
   std::ranges::shuffle(parts, std::random_device());
   const auto databases = std::span(source.databases).first(std::min(parts.size(), source.databases.size()));
-  for (const Database& database : databases) {
-    // A node serves `version` only to a client that can prove that it is committed.
-    RETURN_IF_ERROR(client::RawClient(database, options.request_timeout).confirm_version().wait());
-  }
   Transfer transfer(options, "copied", /*expected_bytes=*/0);
   return transfer.run_tasks(parts.size(), [&](std::size_t index) -> Result<void> {
     const Database& database = databases[index % databases.size()];
     const client::RawClient client(database, options.request_timeout);
     std::string rows;
     for (KeyRange range = parts[index]; range.begin != range.end; rows.clear()) {
-      Result<Version> file_version = version ? *version : client.confirm_version().wait();
-      RETURN_IF_ERROR(file_version);
+      // A node serves `version` only to a client that can prove that it is committed.
+      const Result<ClusterHistory> history = guard.confirm_history(client);
+      RETURN_IF_ERROR(history);
       proto::BackupFile file;
-      file.set_version(*file_version);
-      file.set_time_ms(get_unix_time_ms());
-      const VersionPin pin(client, *file_version, /*is_urgent=*/false);
+      file.set_version(version.value_or(history->version));
+      file.set_time_ms(std::max(history->get_clock_time_ms(), history->description.commit_time_ms()));
+      const VersionPin pin(client, file.version(), /*is_urgent=*/false);
       Result<std::string> end =
-          read_file_rows(client, *file_version, range, choose_file_bytes(topology), transfer, rows);
+          read_file_rows(client, file.version(), range, choose_file_bytes(topology), transfer, rows);
       if (!end && end.error().code == ErrorCode::range_lost && rows.empty() && is_lost(range)) {
         file.set_is_lost(true);
         end = range.end;
       }
       RETURN_IF_ERROR(end);
+      // The client may have reconnected during the read.
+      RETURN_IF_ERROR(guard.confirm_history(client));
       file.set_begin(std::exchange(range.begin, *end));
       file.set_end(*end);
       RETURN_IF_ERROR(sink(std::move(file), rows));

@@ -1,6 +1,7 @@
 
 #include "archive/writer/one_time_backup.h"
 #include "cli/admin/cluster_state.h"
+#include "cli/admin/query_set.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/continuous_backup_command.h"
 #include "cli/commands/transfer_options.h"
@@ -21,25 +22,32 @@ struct BackupArguments {
   std::string metrics_address;
 };
 
-Result<BackupSource> connect_source(const TransferArguments& arguments) {
+// An empty `cluster_id` becomes that of the first node that answers. All connections then reach only that cluster.
+Result<BackupSource> connect_source(const TransferArguments& arguments, std::string& cluster_id) {
   BackupSource source;
-  source.describe_cluster = [addresses = arguments.client.node_addresses] {
-    ClusterState state = collect_cluster_state(addresses, {}, kStatusTimeout);
-    return ClusterDescription{std::move(state.cluster_id), std::move(state.topology)};
-  };
-  for (ClientArguments client = arguments.client; std::ssize(source.databases) < arguments.thread_count;) {
-    Result<Database> database = connect_client(client);
+  for (auto addresses = arguments.client.node_addresses; std::ssize(source.databases) < arguments.thread_count;) {
+    Result<Database> database = connect(fmt::format("{}", fmt::join(addresses, ",")), {.cluster_id = cluster_id});
     RETURN_IF_ERROR(database);
+    if (source.databases.empty()) {
+      const Result<ClusterHistory> history = confirm_history({*database, arguments.client.timeout}).wait();
+      RETURN_IF_ERROR(history);
+      cluster_id = history->cluster_id;
+    }
     source.databases.push_back(*database);
-    std::ranges::rotate(client.node_addresses, client.node_addresses.begin() + 1);
+    std::ranges::rotate(addresses, addresses.begin() + 1);
   }
+  source.fetch_topology = [cluster_id, addresses = arguments.client.node_addresses] {
+    QuerySet queries(cluster_id, kStatusTimeout);
+    return collect_cluster_state(queries, {.node_addresses = addresses}).topology;
+  };
   return source;
 }
 
 Result<ExitCode> run_one_time_backup(const std::shared_ptr<Target>& target, const TransferArguments& arguments,
                                      bool is_json) {
   const Instant start_time = std::chrono::steady_clock::now();
-  Result<BackupSource> source = connect_source(arguments);
+  std::string cluster_id;
+  Result<BackupSource> source = connect_source(arguments, cluster_id);
   RETURN_IF_ERROR(source);
   const std::string& path = target->get_location();
   Result<Descriptor> lock = is_s3_location(path) ? Result<Descriptor>() : lock_directory(path);
@@ -65,11 +73,12 @@ Result<ExitCode> run_backup(const BackupArguments& arguments, bool is_json) {
     return make_error(ErrorCode::invalid_argument, "--retention-days {} must be above 0 and at most {}", days,
                       kMaxRetentionDays);
   }
+  std::string cluster_id;
   return run_continuous_backup(**target,
                                {.policy = {.retention_ms = static_cast<std::uint64_t>(std::ceil(days * 24h / 1ms))},
                                 .metrics_address = arguments.metrics_address,
                                 .transfer = get_transfer_options(arguments.transfer),
-                                .connect_source = std::bind_front(connect_source, arguments.transfer)},
+                                .connect_source = [&] { return connect_source(arguments.transfer, cluster_id); }},
                                is_json);
 }
 

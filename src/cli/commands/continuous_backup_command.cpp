@@ -1,11 +1,13 @@
 #include "cli/commands/continuous_backup_command.h"
 
+#include <future>
 #include <random>
 
 #include "archive/timestamps.h"
 #include "archive/writer/continuous_backup.h"
 #include "cli/commands/metrics_endpoint.h"
 #include "cli/support/process.h"
+#include "client/error_classes.h"
 #include "monitoring/metric_writer.h"
 
 namespace tillerkv::cli {
@@ -13,21 +15,10 @@ namespace {
 
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kReopenDelay = 1s;
-constexpr Duration kLeaderProbeTimeout = 2s;
 // After a signal, the command waits this long for the archive to reach the cluster's version.
 constexpr Duration kShutdownTimeout = 10s;
 
-// Returns the cluster's version. Fails with `cancelled` after a signal.
-Result<Version> wait_for_leader(const Database& database, Duration timeout) {
-  for (const Instant deadline = std::chrono::steady_clock::now() + timeout;;) {
-    Result<Version> version = client::RawClient(database, kLeaderProbeTimeout).confirm_version().wait();
-    if (version || version.error().code == ErrorCode::permission_denied || std::chrono::steady_clock::now() >= deadline)
-      return version;
-    if (wait_for_termination_signal(kPollInterval))
-      return make_error(ErrorCode::cancelled, "{}", version.error().message);
-  }
-}
-
+// The writer runs on a thread of its own, so that no request to the cluster or the target delays a signal or a metric.
 class ArchiveCommand {
  public:
   ArchiveCommand(Target& target, const ContinuousBackupArguments& arguments, bool is_json)
@@ -37,99 +28,136 @@ class ArchiveCommand {
     identity_.start_time_seconds = static_cast<std::int64_t>(get_unix_time_ms() / 1000);
   }
 
-  // After a failed write, the content of the target is unknown, so the command starts again as it does after a crash.
   Result<void> run_until_signal() {
-    while (true) {
-      is_open_ = false;
-      Result<void> result = run_writer();
-      if (result || !identity_.is_resuming) return result;
-      const Error& error = result.error();
-      if ((error.code == ErrorCode::session_fenced && !is_open_) || error.code == ErrorCode::wrong_cluster ||
-          error.code == ErrorCode::cancelled)
-        return result;
-      print_diagnostic(error.message + "; retrying");
-      if (wait_for_termination_signal(kReopenDelay)) return result;
+    std::future<Result<void>> writer = std::async(std::launch::async, [this] { return run_writers(); });
+    const auto has_writer_ended = [&] { return writer.wait_for(0s) == std::future_status::ready; };
+    for (bool is_ready = false; !wait_for_termination_signal(kPollInterval);) {
+      if (has_writer_ended()) return writer.get();
+      if (!is_ready && is_complete_through(start_time_)) {
+        is_ready = true;
+        print_status("ready");
+      }
     }
+    const Instant signal_time = std::chrono::steady_clock::now();
+    while (has_opened_archive_ && !has_writer_ended() && !wait_for_termination_signal(kPollInterval) &&
+           std::chrono::steady_clock::now() < signal_time + kShutdownTimeout) {
+      if (is_complete_through(signal_time)) is_stopping_ = true;
+    }
+    Result<void> result = is_stopping_ || !has_writer_ended() ? report_stop(signal_time) : writer.get();
+    if (!writer.valid() || has_writer_ended()) return result;
+    // A blocked request cannot be interrupted, and the archive survives the end of its writer at any point.
+    const ExitCode exit_code = result ? ExitCode::success : report_error(result.error(), is_json_, "");
+    std::ignore = std::fflush(stdout);
+    std::_Exit(static_cast<int>(exit_code));
   }
 
   // Thread-safe.
   HttpResponse handle_request(std::string_view path) const {
     if (path != "/metrics") return {404, "not found\n"};
-    const auto get_age_seconds = [now_ms = get_unix_time_ms()](std::uint64_t time_ms) {
-      return static_cast<double>(now_ms - std::min(now_ms, time_ms)) / 1000;
-    };
+    const ArchiveProgress progress = get_progress();
     MetricWriter writer;
     writer.add_value("archive_lag_seconds",
                      "Age of the newest restorable state; without one, the time since the start.",
-                     get_age_seconds(max_time_ms_));
-    writer.add_value("archive_max_version", "The newest restorable version, or 0.", max_version_.load());
-    if (gap_end_time_ms_ != 0) {
+                     to_seconds(std::chrono::steady_clock::now() - progress.completion_time.value_or(start_time_)));
+    writer.add_value("archive_max_version", "The newest restorable version, or 0.", progress.max_version);
+    if (progress.gap_end_time_ms != 0) {
       writer.add_value("archive_gap_age_seconds", "Time since the end of the newest gap.",
-                       get_age_seconds(gap_end_time_ms_));
+                       to_seconds(measure_age(progress.gap_end_time_ms)));
     }
     return {200, writer.get_text()};
   }
 
  private:
-  Result<void> open_archive(ArchiveWriter& writer, const BackupSource& source) {
-    const client::RawClient client(source.databases.front(), arguments_.transfer.request_timeout);
-    Result<Version> version = wait_for_leader(source.databases.front(), arguments_.transfer.request_timeout);
-    RETURN_IF_ERROR(version);
-    RETURN_IF_ERROR(check_backup_role(client, *version));
-    const ClusterDescription cluster = source.describe_cluster();
-    if (cluster.topology.shards().empty())
-      return make_error(ErrorCode::unavailable, "no server has reported the cluster's ID");
-    identity_.cluster_id = cluster.cluster_id;
-    identity_.instance_id = get_instance_id(cluster.topology);
-    RETURN_IF_ERROR(writer.open_archive(identity_, [&] { return client.confirm_version().wait(); }));
-    identity_.is_resuming = is_open_ = true;
+  static Duration measure_age(std::uint64_t time_ms) {
+    const std::uint64_t now_ms = get_unix_time_ms();
+    return std::chrono::milliseconds(now_ms - std::min(now_ms, time_ms));
+  }
+
+  // After a failed write, the content of the target is unknown, so the command starts again as it does after a crash.
+  Result<void> run_writers() {
+    while (!is_stopping_) {
+      ArchiveWriter writer(target_, arguments_.policy);
+      const Result<BackupSource> source = open_archive(writer);
+      const Result<void> result = source ? run_tasks(*source, writer) : std::unexpected(source.error());
+      if (result) break;
+      const ErrorCode code = result.error().code;
+      // Only the manifest that open_archive loads shows whether another writer has caused a failed write.
+      if (code == ErrorCode::wrong_cluster || (code == ErrorCode::session_fenced && !source)) return result;
+      if (!has_opened_archive_ && !client::is_refusal(code)) return result;
+      print_diagnostic(result.error().message + "; retrying");
+      std::this_thread::sleep_for(kReopenDelay);
+    }
     return {};
   }
 
-  Result<void> run_writer() {
+  Result<BackupSource> open_archive(ArchiveWriter& writer) {
     Result<BackupSource> source = arguments_.connect_source();
     RETURN_IF_ERROR(source);
-    ArchiveWriter writer(target_, arguments_.policy);
-    RETURN_IF_ERROR(open_archive(writer, *source));
-    const std::uint64_t start_time_ms = get_unix_time_ms();
-    const ContinuousBackup backup(*source, writer, arguments_.transfer);
-    while (!wait_for_termination_signal(kPollInterval)) {
+    const client::RawClient client(source->databases.front(), arguments_.transfer.request_timeout);
+    const Result<Version> version = client.confirm_version().wait();
+    RETURN_IF_ERROR(version);
+    RETURN_IF_ERROR(check_backup_role(client, *version));
+    RETURN_IF_ERROR(writer.open_archive(identity_, [&] { return confirm_history(client).wait(); }));
+    identity_.is_resuming = true;
+    // Only the stored time tells how far an earlier writer was behind.
+    const std::vector<RestorableInterval> intervals = writer.inspect_manifest(&ArchiveManifest::list_intervals);
+    if (!has_opened_archive_.exchange(true) && !intervals.empty()) {
+      const Instant time = std::chrono::steady_clock::now() - measure_age(intervals.back().max_time_ms);
+      set_progress({intervals.back().max_version, std::min(time, start_time_ - 1ms), *version});
+    }
+    return source;
+  }
+
+  Result<void> run_tasks(const BackupSource& source, ArchiveWriter& writer) {
+    const ContinuousBackup backup(source, writer, arguments_.transfer);
+    for (; !is_stopping_; std::this_thread::sleep_for(kPollInterval)) {
+      if (const std::optional<ArchiveProgress> progress = backup.get_progress()) set_progress(*progress);
       RETURN_IF_ERROR(backup.get_result());
-      update_status(writer);
-      if (max_version_ != 0 && max_time_ms_ >= start_time_ms && !std::exchange(is_ready_, true)) print_status("ready");
     }
-    const Instant deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
-    const Version version =
-        client::RawClient(source->databases.front(), kShutdownTimeout).confirm_version().wait().value_or(0);
-    for (update_status(writer); max_version_ < version && backup.get_result(); update_status(writer)) {
-      if (std::chrono::steady_clock::now() >= deadline || wait_for_termination_signal(kPollInterval)) break;
-    }
-    print_status("stopped");
     return {};
   }
 
-  void update_status(const ArchiveWriter& writer) {
-    const std::vector<RestorableInterval> intervals = writer.inspect_manifest(&ArchiveManifest::list_intervals);
-    if (intervals.size() > 1) gap_end_time_ms_ = intervals.back().min_time_ms;
-    if (intervals.empty()) return;
-    max_version_ = intervals.back().max_version;
-    max_time_ms_ = intervals.back().max_time_ms;
+  ArchiveProgress get_progress() const {
+    const std::lock_guard lock(mutex_);
+    return progress_;
+  }
+
+  void set_progress(ArchiveProgress progress) {
+    const std::lock_guard lock(mutex_);
+    if (!progress.completion_time) progress.completion_time = progress_.completion_time;
+    progress_ = progress;
+  }
+
+  bool is_complete_through(Instant time) const { return get_progress().completion_time >= time; }
+
+  Result<void> report_stop(Instant signal_time) const {
+    if (!has_opened_archive_) return make_error(ErrorCode::cancelled, "the writer has not opened the archive");
+    if (is_complete_through(signal_time)) {
+      print_status("stopped");
+      return {};
+    }
+    const ArchiveProgress progress = get_progress();
+    return make_error(ErrorCode::unavailable,
+                      "the writer has stopped, and the archive may lack acknowledged commits: it is restorable through "
+                      "version {}, and the cluster was last seen at version {}",
+                      progress.max_version, progress.cluster_version);
   }
 
   void print_status(std::string_view state) const {
-    print_result(is_json_, {{"state", state}, {"max_version", max_version_.load()}},
-                 fmt::format("{}: the archive is restorable through version {}", state, max_version_.load()));
+    const Version version = get_progress().max_version;
+    print_result(is_json_, {{"state", state}, {"max_version", version}},
+                 fmt::format("{}: the archive is restorable through version {}", state, version));
   }
 
   Target& target_;
   const ContinuousBackupArguments& arguments_;
   bool is_json_;
+  Instant start_time_ = std::chrono::steady_clock::now();
   WriterIdentity identity_;
-  bool is_open_ = false;
-  bool is_ready_ = false;
-  std::atomic<Version> max_version_ = 0;
-  std::atomic<std::uint64_t> max_time_ms_ = get_unix_time_ms();
-  std::atomic<std::uint64_t> gap_end_time_ms_ = 0;
+  std::atomic<bool> has_opened_archive_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex mutex_;
+  ArchiveProgress progress_;
 };
 
 }  // namespace

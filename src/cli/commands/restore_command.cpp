@@ -41,14 +41,15 @@ class RestoreCommand {
 
   Result<void> run_verification() const {
     const ArchiveSummary summary = archive_.get_summary();
-    const Result<Version> version = select_version();
+    RETURN_IF_ERROR(archive_.verify_files(options_.thread_count));
+    Result<Version> version = find_newest_version(summary, /*allows_partial=*/false);
     RETURN_IF_ERROR(version);
+    version = version_.value_or(*version);
     const Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(get_whole_key_space(), *version);
     RETURN_IF_ERROR(partitions);
     const Result<RowLayout> layout =
         scan_partitions(create_range_reader(archive_, *version), *partitions, options_, {}, LostRanges::skip);
     RETURN_IF_ERROR(layout);
-    RETURN_IF_ERROR(archive_.verify_files(options_.thread_count));
     const TransferTotals totals = layout->sum_totals();
     Json json = describe_transfer(archive_, *version, totals, start_time_);
     json["min_version"] = summary.intervals.front().min_version;
@@ -63,6 +64,10 @@ class RestoreCommand {
       if (!summary.is_continuous) continue;
       text += fmt::format("\nrestorable: versions {} to {} ({} to {})", interval.min_version, interval.max_version,
                           format_time(interval.min_time_ms), format_time(interval.max_time_ms));
+    }
+    if (const Version newest = summary.partial_intervals.back().max_version;
+        newest > summary.intervals.back().max_version) {
+      text += fmt::format("\nrestorable apart from the ranges of uncopied imports: through version {}", newest);
     }
     print_result(is_json_, json, text);
     return {};
@@ -128,7 +133,9 @@ class RestoreCommand {
   }
 
  private:
-  Result<Version> select_version() const { return version_ ? *version_ : find_newest_version(archive_.get_summary()); }
+  Result<Version> select_version() const {
+    return version_ ? *version_ : find_newest_version(archive_.get_summary(), /*allows_partial=*/true);
+  }
 
   Json describe_result(const RestoreResult& result) const {
     Json json = describe_transfer(archive_, result.backup_version, result.totals, start_time_);

@@ -72,7 +72,8 @@ Result<Version> choose_backup_version(const ScanArguments& arguments, const Arch
   }
   if (arguments.read.version != 0) return arguments.read.version;
   const ArchiveSummary summary = reader.get_summary();
-  return summary.intervals.empty() ? summary.log_intervals.back().last_version : summary.intervals.back().max_version;
+  return summary.partial_intervals.empty() ? summary.log_intervals.back().last_version
+                                           : summary.partial_intervals.back().max_version;
 }
 
 Result<ExitCode> print_backup_rows(const ScanArguments& arguments, bool is_json) {
@@ -101,7 +102,6 @@ Result<ExitCode> print_backup_rows(const ScanArguments& arguments, bool is_json)
     return {};
   };
   for (const ArchivePartition& partition : *partitions) {
-    if (partition.is_lost) return std::unexpected(make_lost_range_error(partition.range));
     Result<void> result = (*reader)->read_rows(partition.range, *version, add_row);
     if (result) print_buffered_rows();
     if (remaining_count == 0) break;

@@ -56,6 +56,8 @@ class NodeConnections {
   // Sends `cancellation` on connection `id`, if it is open, and finishes one request.
   void cancel_request(ConnectionId id, const proto::Message& cancellation);
 
+  // Whole once a node has answered.
+  const std::string& get_cluster_id() const { return cluster_id_.get_value(); }
   // For a channel of the caller's own.
   const Identity& get_identity() const { return identity_; }
   const std::vector<std::string>& get_addresses() const { return addresses_; }

@@ -154,6 +154,7 @@ void CommitPipeline::validate_reads(const PendingRequest& pending) {
     encode_error(restore.make_refusal(), *reply.mutable_error());
   } else if (resolver_.check_reads(pending.request, reply)) {
     reply.set_version(resolver_.get_committed_version());
+    if (pending.request.needs_history) administration_.describe_history(*reply.mutable_history());
   }
   validations_.emplace_back(round, HeldReply{pending.origin, make_pending_reply(pending.request, reply)});
   if (!is_safeguard_enabled("read_only_confirmation")) {

@@ -50,6 +50,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
   view.needs_conflict_version = request.needs_conflict_version();
   view.is_pipelined = request.is_pipelined();
+  view.needs_history = request.needs_history();
   visit_mutations(view.mutations, [&](const Mutation& mutation) {
     view.has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
   });
@@ -104,7 +105,8 @@ PendingRequest RequestPacker::pack_request(proto::CommitRequest& request, const 
 
 PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {
   PendingReply pending{.id = request.id, .version = reply.version()};
-  if (reply.has_error() || reply.generation() != 0 || request.ownership != nullptr || request.admin != nullptr) {
+  if (reply.has_error() || reply.generation() != 0 || request.ownership != nullptr || request.admin != nullptr ||
+      request.needs_history) {
     pending.other_fields = std::make_unique<proto::CommitReply>(std::move(reply));
   }
   return pending;

@@ -56,6 +56,7 @@ struct RequestView {
   // Here they take no space of their own.
   bool needs_conflict_version = false;
   bool is_pipelined = false;
+  bool needs_history = false;
   // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
   std::uint32_t sorted_read_count = 0;
 

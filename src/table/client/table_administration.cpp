@@ -72,6 +72,14 @@ Result<void> TableAdministration::execute_import_step(const proto::ImportRequest
   return manager->execute_import_step(request, seal_publication, reply);
 }
 
+void TableAdministration::describe_history(proto::HistoryDescription& description) const {
+  const LogWriter& writer = lease_.get_log()->get_writer();
+  description.set_epoch(writer.get_epoch_start().epoch);
+  *description.mutable_recovery_points() = writer.get_topology()->recovery_points();
+  description.set_clock_time_ms(writer.estimate_median_time_ms());
+  description.set_commit_time_ms(writer.get_last_commit_time_ms());
+}
+
 StoreStatus TableAdministration::get_status() const {
   StoreStatus status{.election_failure_reason = lease_.get_failure_reason()};
   status.counters["wrong_suspicions_total"] = lease_.get_wrong_suspicion_count();

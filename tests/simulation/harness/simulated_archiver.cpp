@@ -68,15 +68,22 @@ Future<void> SimulatedArchiver::archive_log() {
   CO_RETURN_IF_ERROR(page);
   LogFileBuilder log;
   for (const LogRecordPtr& record : page->records) CO_RETURN_IF_ERROR(log.add_batch(convert_log_record(*record)));
-  co_return writer_->append_log(std::move(log), page->version, page->commit_time_ms);
+  proto::ArchiveState times;
+  times.set_last_time_ms(page->commit_time_ms);
+  co_return writer_->append_log(std::move(log), page->version, times);
 }
 
 Future<void> SimulatedArchiver::run_step() {
   const bool is_last_step = is_stopping_;
-  AWAIT_OR_RETURN(version, client_.confirm_version());
+  AWAIT_OR_RETURN(history, confirm_history(client_));
+  const Version version = history.version;
+  if (writer_) {
+    HistoryGuard& guard = writer_->get_history_guard();
+    CHECK(guard.accept_history(guard.get_point(), history).has_value());
+  }
   if (!writer_ || loop_.draw_random() % 16 == 0) {
     writer_ = std::make_unique<ArchiveWriter>(*target_, policy_);
-    CHECK(writer_->open_archive({.writer_id = 1}, [&] { return version; }) && writer_->remove_orphaned_files());
+    CHECK(writer_->open_archive({.writer_id = 1}, [&] { return history; }) && writer_->remove_orphaned_files());
   }
   if (is_last_step) {
     AWAIT_OR_RETURN(rows, read_rows(get_whole_key_space(), version));

@@ -73,15 +73,18 @@ struct ArchiveFixture {
     return {rows.lower_bound(range.begin), rows.lower_bound(range.end)};
   }
 
+  ClusterHistory get_history(const std::string& cluster_id = "game") const {
+    return {cluster_id, /*instance_id=*/7, version, history_description};
+  }
+
   Result<void> open_writer(const std::string& cluster_id = "game") {
     writer = std::make_unique<ArchiveWriter>(*target, policy);
-    return writer->open_archive({.cluster_id = cluster_id, .writer_id = ++writer_count}, [this] { return version; });
+    return writer->open_archive({.writer_id = ++writer_count}, [&] { return get_history(cluster_id); });
   }
 
   Result<void> resume_writer() {
     writer = std::make_unique<ArchiveWriter>(*target, policy);
-    return writer->open_archive({.cluster_id = "game", .writer_id = writer_count, .is_resuming = true},
-                                [this] { return version; });
+    return writer->open_archive({.writer_id = writer_count, .is_resuming = true}, [this] { return get_history(); });
   }
 
   Result<void> flush_log() {
@@ -91,7 +94,12 @@ struct ArchiveFixture {
       const Commit& commit = commits[record->first];
       RETURN_IF_ERROR(log.add_batch({record->first, commit.time_ms, record->second, commit.imported_rows.has_value()}));
     }
-    return writer->append_log(std::move(log), version, time_ms);
+    HistoryGuard& guard = writer->get_history_guard();
+    RETURN_IF_ERROR(guard.accept_history(guard.get_point(), get_history()));
+    proto::ArchiveState times;
+    times.set_last_time_ms(time_ms);
+    times.set_expiry_time_ms(time_ms);
+    return writer->append_log(std::move(log), version, times);
   }
 
   Result<void> copy_range(const KeyRange& range, Version read_version) const {
@@ -117,6 +125,7 @@ struct ArchiveFixture {
   ArchivePolicy policy;
   std::unique_ptr<ArchiveWriter> writer;
   std::uint64_t writer_count = 0;
+  proto::HistoryDescription history_description;
   Version version = 1;
   std::uint64_t time_ms = 1'000'000;
   std::map<Version, Commit> commits;

@@ -34,8 +34,8 @@ TEST_F(ArchiveTest, SecondWriterFencesTheFirstEvenAfterItHasRemovedTheNextManife
 
 TEST_F(ArchiveTest, FencedWriterDoesNotResume) {
   ASSERT_TRUE(start_archive() && open_writer());
-  const WriterIdentity identity{.cluster_id = "game", .writer_id = 1, .is_resuming = true};
-  EXPECT_THAT(describe_result(ArchiveWriter(*target, policy).open_archive(identity, [&] { return version; })),
+  const WriterIdentity identity{.writer_id = 1, .is_resuming = true};
+  EXPECT_THAT(describe_result(ArchiveWriter(*target, policy).open_archive(identity, [&] { return get_history(); })),
               StartsWith("session_fenced"));
   archive_writes(1);
 }

@@ -29,19 +29,20 @@ LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder
   tick_timer_->start(renewer_.get_tick_interval());
 }
 
+std::uint64_t LogWriter::estimate_median_time_ms() const {
+  return membership_.find_quorum_value(
+      [now = loop_.get_time()](const ReplicaProgress& progress) { return progress.clock.estimate_unix_time_ms(now); });
+}
+
 RecordHeader LogWriter::create_batch_header(Version last_version, std::uint64_t history_time_ms) {
   const RecordHeader& last = log_.get_last();
   CHECK_LT(last.last_version, last_version);
   renewer_.record_use();
-  const Instant now = loop_.get_time();
-  // A quorum has reached this time, so no minority of wrong clocks moves it into the future (I20).
-  const std::uint64_t median_time_ms = membership_.find_quorum_value(
-      [now](const ReplicaProgress& progress) { return progress.clock.estimate_unix_time_ms(now); });
   return {last.epoch,
           last.index + 1,
           last_version,
           history_time_ms,
-          std::max(last.commit_time_ms, median_time_ms),
+          std::max(last.commit_time_ms, estimate_median_time_ms()),
           last.cluster_version,
           gc_state_};
 }

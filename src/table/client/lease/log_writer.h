@@ -34,6 +34,9 @@ class LogWriter : public LogControl {
   void set_scheduling_delay(Duration delay) { renewer_.set_scheduling_delay(delay); }
 
   const RecordHeader& get_epoch_start() const { return log_.get_epoch_start(); }
+  std::uint64_t get_last_commit_time_ms() const { return log_.get_last().commit_time_ms; }
+  // A quorum has reached this Unix time, so no minority of wrong clocks moves it into the future (I20).
+  std::uint64_t estimate_median_time_ms() const;
   std::uint64_t get_confirmed_round() const { return renewer_.get_confirmed_round(); }
   // True if a later epoch has deposed this writer before its lease could have expired.
   bool is_wrongly_suspected() const { return is_wrongly_suspected_; }

@@ -57,6 +57,7 @@ proto::Topology create_recovery_topology(EventLoop& loop, const ReplicaDiscovery
   proto::CommitPoint& point = *topology.add_recovery_points();
   encode_point(epoch_start, point);
   point.set_tag(loop.draw_random());
+  point.set_previous_epoch(get_log_position(election.voters.at(election.adopted_name)).first);
   return topology;
 }
 

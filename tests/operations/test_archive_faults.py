@@ -1,0 +1,160 @@
+"""Archives through damaged files, wrong clocks, an uncopied import and faults of the target."""
+
+import json
+import os
+import random
+import resource
+import subprocess
+import time
+
+import pytest
+import tillerkv
+from archive_support import (
+    format_time,
+    is_restorable,
+    read_lines,
+    run_offline,
+    scan_backup,
+    start_archiver,
+    wait_for_version,
+)
+from local_cluster import wait_until
+from process_support import BINARY, find_base_port
+from s3_stub import start_s3_stub
+from test_archive import commit_rows, get_metric
+from test_backup import read_rows, require_failure, require_success
+from test_import import write_file
+
+
+def test_writer_is_ready_only_after_it_has_replaced_missing_files(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    for pattern in ("*.log", "*.rows"):
+        with start_archiver(cluster, target):
+            wait_for_version(target, require_success(cluster, "set", pattern, "value")["version"])
+        for path in target.glob(pattern):
+            path.unlink()
+        with start_archiver(cluster, target):
+            assert scan_backup(target) == read_rows(cluster)
+            assert run_offline("restore", target, "--verify-only").returncode == 0
+
+
+def test_running_writer_replaces_a_damaged_log_file(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    with tillerkv.connect(cluster.addresses) as db, start_archiver(cluster, target):
+        wait_for_version(target, commit_rows(db, {b"first": b"row"}))
+        (path,) = target.glob("*.log")
+        path.write_bytes(bytes(path.stat().st_size))
+        assert not is_restorable(target)
+        wait_until(lambda: commit_rows(db, {b"busy": b""}) and is_restorable(target), "the new copy", timeout=180)
+        wait_for_version(target, commit_rows(db, {b"busy": None}))
+        assert scan_backup(target) == [(b"first", b"row")]
+
+
+def test_uncopied_import_costs_only_its_range(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    rows = [(b"catalog/%02d" % index, random.randbytes(250_000).hex().encode()) for index in range(40)]
+    with start_archiver(cluster, target):
+        require_success(cluster, "set", "first", "row")
+    require_success(cluster, "import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+    version = require_success(cluster, "set", "item/1", "sword")["version"]
+    # The limit lets the writer store the log, and no file of the imported rows.
+    command = ["prlimit", "--fsize=2000000", *cluster.build_command("backup", target, "--continuous")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as writer:
+        try:
+            wait_until(lambda: is_restorable(target, "--prefix", "item/", "--version", version), "the later commit")
+            writer.terminate()
+            assert writer.wait(120) != 0
+            assert "may lack acknowledged commits" in json.loads(writer.stdout.read())["error"]["message"]
+        finally:
+            writer.kill()
+    assert scan_backup(target, "--prefix", "item/") == [(b"item/1", b"sword")]
+    assert "range_lost" in run_offline("scan", "--backup", target, "--prefix", "catalog/").stdout
+    require_success(cluster, "clear", "item/1")
+    require_success(cluster, "restore", target, "--prefix", "item/", "--yes")
+    assert read_rows(cluster, b"item/") == [(b"item/1", b"sword")]
+
+    restored = start_cluster()
+    assert "--force" in require_failure(restored, "restore", target)
+    result = require_success(restored, "restore", target, "--force")
+    assert result["lost_ranges"] == [{"begin": "catalog/", "end": "catalog0"}]
+    assert read_rows(restored) == [(b"first", b"row"), (b"item/1", b"sword")]
+
+
+def test_step_of_all_clocks_expires_nothing_and_hides_no_lag(start_cluster, tmp_path, monkeypatch):
+    target, offset_link, port = tmp_path / "archive", tmp_path / "clock-offset", find_base_port()
+    monkeypatch.setenv("TILLERKV_FAULT_DIRECTORY", str(tmp_path))
+    monkeypatch.setenv("LD_PRELOAD", f"{BINARY.parent}/libfault_shim.so")
+    cluster = start_cluster()
+    with tillerkv.connect(cluster.addresses) as db:
+        with start_archiver(cluster, target):
+            first_version = commit_rows(db, {b"gold": b"10"})
+            early_time = format_time(time.time())
+            wait_until(lambda: is_restorable(target, "--time", early_time), "the archiving of the time")
+            wait_for_version(target, commit_rows(db, {b"gold": b"20"}))
+            later_time = format_time(time.time())
+            wait_until(lambda: is_restorable(target, "--time", later_time), "a later sample of the clock")
+            offset_link.symlink_to(str(40 * 86400))
+
+            def has_future_commit():
+                wait_for_version(target, commit_rows(db, {b"other": b""}))
+                return read_lines("history", target)[-1]["commit_time"] > time.time() + 86400
+
+            wait_until(has_future_commit, "the step of the commit time")
+        # A writer expires files at its start.
+        with start_archiver(cluster, target, "--metrics-listen", port) as writer:
+            wait_for_version(target, commit_rows(db, {b"other": b""}))
+            offset_link.unlink()
+            commit_rows(db, {b"gold": b"500"})
+            late_time = format_time(time.time())
+            wait_for_version(target, commit_rows(db, {b"gold": b"0"}))
+            assert "clock" in run_offline("scan", "--backup", target, "--time", late_time).stderr
+            assert "clock" in run_offline("history", target, "--since", late_time).stderr
+            assert scan_backup(target, "--version", first_version) == [(b"gold", b"10")]
+            assert scan_backup(target, "--time", early_time) == [(b"gold", b"10")]
+            resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (0, 0))
+            wait_until(lambda: get_metric(port, "tillerkv_archive_lag_seconds") > 3, "the growth of the lag")
+
+
+@pytest.fixture
+def store(monkeypatch):
+    for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    with start_s3_stub() as store:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", store.url)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+        yield store
+
+
+def test_error_in_a_response_with_status_200_is_retried(start_cluster, store):
+    cluster = start_cluster()
+    require_success(cluster, "set", "key", "value")
+    store.fails_first_writes = True
+    require_success(cluster, "backup", "s3://bucket/backup")
+    assert scan_backup("s3://bucket/backup") == [(b"key", b"value")]
+
+
+def test_signal_ends_a_writer_whose_target_does_not_answer(start_cluster, store):
+    cluster = start_cluster()
+    with start_archiver(cluster, "s3://bucket/archive") as writer:
+        store.is_answering.clear()
+        require_success(cluster, "set", "key", "value")
+        writer.terminate()
+        # The requests to the target end after 147 s.
+        assert writer.wait(90) != 0
+        assert "may lack acknowledged commits" in writer.stdout.read()
+
+
+def test_writer_outlasts_an_outage_at_its_start(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    for node in cluster.nodes:
+        node.stop_process()
+    command = cluster.build_command("backup", target, "--continuous", "--timeout", 2)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as writer:
+        try:
+            assert "retrying" in writer.stderr.readline()
+            for node in cluster.nodes:
+                node.start_if_stopped()
+            wait_for_version(target, require_success(cluster, "set", "key", "value")["version"])
+        finally:
+            writer.kill()

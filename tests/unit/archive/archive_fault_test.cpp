@@ -1,0 +1,133 @@
+// Damaged and missing files, uncopied imports and full targets.
+#include "runtime/posix_file_system.h"
+#include "tests/unit/archive/archive_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::StartsWith;
+
+class ArchiveFaultTest : public testing::Test, protected ArchiveFixture {
+ protected:
+  void archive_writes(int count) {
+    for (int index = 0; index < count; ++index) {
+      time_ms += 100;
+      set_row(fmt::format("key/{}", version), "value");
+      ASSERT_EQ(describe_result(flush_log()), "ok");
+    }
+  }
+
+  void copy_missing_rows() const {
+    for (const auto state = writer->inspect_manifest(&ArchiveManifest::get_state); const auto& gap : state.gaps()) {
+      const auto list_ranges = [&](const ArchiveManifest& manifest) {
+        return list_missing_ranges(manifest, gap, UINT64_MAX);
+      };
+      for (const KeyRange& range : writer->inspect_manifest(list_ranges)) ASSERT_TRUE(copy_range(range, version));
+    }
+  }
+
+  void check_restorable_versions() const {
+    const std::unique_ptr<ArchiveReader> reader = open_reader();
+    for (const RestorableInterval& interval : reader->get_summary().intervals) {
+      for (Version read_version = interval.min_version; read_version <= interval.max_version; ++read_version) {
+        ASSERT_EQ(restore_rows(*reader, read_version), compute_rows(get_whole_key_space(), read_version));
+      }
+    }
+  }
+};
+
+TEST_F(ArchiveFaultTest, EachMissingFileBecomesAGapThatANewCopyEnds) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(3);
+  import_rows({"a", "b"}, {{"a1", "imported"}});
+  ASSERT_TRUE(flush_log() && copy_range({"a", "b"}, version));
+  archive_writes(2);
+  ASSERT_TRUE(copy_range({"", "key/5"}, version) && copy_range({"key/5", std::string(kKeySpaceEnd)}, version));
+  archive_writes(2);
+  ASSERT_TRUE(copy_range({"", "key/5"}, version));
+  const auto objects = target->objects;
+  for (const auto& [name, content] : objects) {
+    if (name.starts_with("manifests/")) continue;
+    SCOPED_TRACE(name);
+    target->objects = objects;
+    target->objects.erase(name);
+    ASSERT_TRUE(open_writer());
+    EXPECT_EQ(writer->mark_missing_files(), std::vector{name});
+    check_restorable_versions();
+    copy_missing_rows();
+    check_restorable_versions();
+    EXPECT_EQ(open_reader()->get_summary().intervals.back().max_version, version);
+    EXPECT_EQ(describe_result(open_reader()->verify_files(1)), "ok");
+    EXPECT_TRUE(writer->mark_missing_files().value().empty());
+  }
+}
+
+TEST_F(ArchiveFaultTest, AbsentTargetMarksNoFile) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(1);
+  const auto objects = std::exchange(target->objects, {});
+  EXPECT_THAT(describe_result(writer->mark_missing_files()), StartsWith("unavailable"));
+  target->objects = objects;
+  EXPECT_EQ(open_reader()->get_summary().intervals.at(0).max_version, version);
+}
+
+TEST_F(ArchiveFaultTest, MergesContinueAfterADamagedLogFile) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(60);
+  const BackupFilePtr file = writer->inspect_manifest(&ArchiveManifest::get_log_files).at(5);
+  target->objects.at(get_file_name(*file))[0] ^= 1;
+  EXPECT_THAT(describe_result(writer->merge_log()), StartsWith("corruption"));
+  EXPECT_EQ(open_reader()->get_summary().intervals.back().max_version, 4);
+  EXPECT_TRUE(writer->merge_log().value());
+  copy_missing_rows();
+  archive_writes(1);
+  check_restorable_versions();
+  EXPECT_EQ(open_reader()->get_summary().intervals.back().max_version, version);
+}
+
+TEST_F(ArchiveFaultTest, OtherRangesAreRestorableAfterAnUncopiedImport) {
+  set_row("a0", "replaced");
+  ASSERT_TRUE(start_archive());
+  import_rows({"a", "b"}, {{"a1", "imported"}, {"a5", "imported"}});
+  const Version import_version = version;
+  archive_writes(2);
+  ASSERT_TRUE(copy_range({"a", "a3"}, import_version));
+  const std::unique_ptr<ArchiveReader> reader = open_reader();
+  EXPECT_EQ(reader->get_summary().intervals.back().max_version, import_version - 1);
+  EXPECT_EQ(reader->get_summary().partial_intervals.back().max_version, version);
+  std::vector<KeyRange> lost_ranges;
+  for (const auto partitions = reader->list_partitions(get_whole_key_space(), version);
+       const auto& partition : *partitions) {
+    const Result<ModelRows> rows = restore_rows(*reader, version, partition.range);
+    if (partition.is_lost) {
+      lost_ranges.push_back(partition.range);
+      EXPECT_EQ(partition.lost_version, import_version);
+      EXPECT_THAT(describe_result(rows), StartsWith("range_lost"));
+    } else {
+      EXPECT_EQ(rows, compute_rows(partition.range, version));
+    }
+  }
+  EXPECT_EQ(lost_ranges, (std::vector<KeyRange>{{"a", "b"}}));
+}
+
+TEST_F(ArchiveFaultTest, ShorterRetentionFreesAFullTarget) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(10);
+  ASSERT_TRUE(copy_range(get_whole_key_space(), version));
+  archive_writes(10);
+  target->max_object_count = target->objects.size();
+  EXPECT_THAT(describe_result(open_writer()), StartsWith("out_of_space"));
+  policy.retention_ms = 500;
+  ASSERT_EQ(describe_result(open_writer()), "ok");
+  archive_writes(1);
+  check_restorable_versions();
+  EXPECT_EQ(describe_result(open_reader()->verify_files(1)), "ok");
+}
+
+// procfs answers the fsync of a directory with EINVAL, as some network file systems do.
+TEST(DirectorySyncTest, AcceptsAFileSystemWithoutThatOperation) {
+  EXPECT_EQ(describe_result(PosixFileSystem().sync_directory("/proc")), "ok");
+}
+
+}  // namespace
+}  // namespace tillerkv
