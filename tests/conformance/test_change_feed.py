@@ -114,6 +114,7 @@ def test_closing_the_database_ends_a_waiting_reader(db):
         ((b"", b"\xff\xff", 1), tillerkv.InvalidArgumentError),
         ((b"a", b"b", 2, 1), tillerkv.InvalidArgumentError),
         ((b"a", b"b", 1 << 60), tillerkv.FutureVersionError),
+        ((b"a", b"b", 1 << 60, 1 << 60), tillerkv.FutureVersionError),
     ],
 )
 def test_invalid_range_or_cursor_is_refused(db, arguments, error_class):

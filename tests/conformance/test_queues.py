@@ -180,6 +180,18 @@ def test_idle_consumer_commits_nothing_and_ends_at_a_fence(db, connect, shared_c
     assert isinstance(consumer.exception(TIMEOUT), tillerkv.SessionFencedError)
 
 
+def test_consumer_of_a_leased_session_returns_when_its_database_closes(
+    db, connect, shared_cluster, client_id, executor
+):
+    database = connect(shared_cluster.addresses)
+    session = database.open_session(client_id, lease=database.open_lease(client_id, ttl=60))
+    db.run(lambda tx: tx.enqueue(b"mail", b"gift"))
+    consumer = executor.submit(session.consume, b"mail", log_message)
+    wait_for_value(db, b"gift")
+    database.close()
+    assert consumer.result(TIMEOUT) is None
+
+
 def test_competing_consumers_apply_each_message_once_across_a_failover(connect, disposable_cluster, executor):
     db, values = connect(disposable_cluster.addresses), [b"%03d" % index for index in range(300)]
     leader_address = disposable_cluster.get_leader_address()

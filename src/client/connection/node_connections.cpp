@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "common/keys.h"
 #include "runtime/address.h"
@@ -19,6 +20,7 @@ constexpr int kSearchIntervalsPerIdleTimeout = 8;
 constexpr std::size_t kSearchGrowthFactor = 4;
 constexpr std::size_t kMaxCandidateCount = 64;
 constexpr std::size_t kMaxAddressCount = 4096;
+constexpr std::size_t kMaxFormerAddressCount = 64;
 constexpr std::size_t kMaxDescribedFailures = 3;
 
 bool is_permanent_refusal(ErrorCode code) {
@@ -173,10 +175,21 @@ void NodeConnections::continue_search(const Error& error) {
   }
   if (error.code == ErrorCode::timeout) ++timeout_count_;
   const bool has_tried_all = ++failure_count_ % addresses_.size() == 0;
+  if (has_tried_all && search_former_addresses()) return;
   if (!candidate_ids_.empty() && (has_tried_all || untried_count_ == 0)) return;
   if (!has_tried_all) return open_candidate();
   const Duration backoff = kMinBackoff * (1 << std::min(failure_count_ / addresses_.size() - 1, kMaxBackoffDoublings));
   reconnect_timer_->start(backoff / 2 + loop_.draw_jitter(backoff / 2));
+}
+
+// A node lists only those that are running, so the others may have restarted since the last list.
+bool NodeConnections::search_former_addresses() {
+  if (former_addresses_.empty() || addresses_.size() > current_address_count_) return false;
+  next_address_index_ = failure_count_ = addresses_.size();
+  addresses_.insert(addresses_.end(), former_addresses_.begin(), former_addresses_.end());
+  start_search();
+  open_candidate();
+  return true;
 }
 
 ConnectionId NodeConnections::open_spare(const std::string& address, std::function<void()> handle_open) {
@@ -276,8 +289,12 @@ void NodeConnections::handle_close(ConnectionId id, const Error& error) {
 void NodeConnections::update_addresses(const std::vector<std::string>& listed) {
   // A node that has never reached a table server lists none. An unchanged list keeps its order, so that a search tries
   // each address once.
-  if (listed.empty() || listed == listed_addresses_.get_value()) return;
+  if (listed.empty()) return;
+  addresses_.resize(current_address_count_);
+  if (listed == listed_addresses_.get_value()) return;
   listed_addresses_.set_value(listed);
+  former_addresses_.insert(former_addresses_.begin(),
+                           addresses_.begin() + static_cast<std::ptrdiff_t>(given_address_count_), addresses_.end());
   addresses_.resize(given_address_count_);
   std::set<std::string> known_addresses(addresses_.begin(), addresses_.end());
   for (const std::string& address : listed) {
@@ -288,11 +305,14 @@ void NodeConnections::update_addresses(const std::vector<std::string>& listed) {
     const std::size_t offset = loop_.draw_random() % (addresses_.size() - given_address_count_);
     addresses_.back().swap(addresses_[given_address_count_ + offset]);
   }
+  current_address_count_ = addresses_.size();
+  std::erase_if(former_addresses_, [&](const std::string& address) { return known_addresses.contains(address); });
+  former_addresses_.resize(std::min(former_addresses_.size(), kMaxFormerAddressCount));
   std::erase_if(last_errors_, [&](const auto& entry) { return !known_addresses.contains(entry.first); });
 }
 
 bool NodeConnections::is_refused_everywhere() const {
-  return std::ranges::all_of(addresses_, [this](const std::string& address) {
+  return std::ranges::all_of(std::span(addresses_).first(current_address_count_), [this](const std::string& address) {
     const auto error = last_errors_.find(address);
     return error != last_errors_.end() && is_permanent_refusal(error->second.code);
   });

@@ -101,6 +101,8 @@ class NodeConnections {
   Result<void> handle_message(ConnectionId id, proto::Message& message);
   void handle_close(ConnectionId id, const Error& error);
   void update_addresses(const std::vector<std::string>& listed);
+  // Returns false if there are none, or they are in `addresses_` already.
+  bool search_former_addresses();
   void reset_timeouts_if_stable(const Entry& entry);
   bool is_refused_everywhere() const;
 
@@ -111,9 +113,11 @@ class NodeConnections {
   ForkSafeValue<std::string> cluster_id_;
   const proto::CommitPoint& known_point_;
   Duration idle_timeout_;
-  // The given addresses, then the discovered ones in random order.
+  // The given addresses, then the discovered ones in random order, then the former ones if no other has answered.
   std::vector<std::string> addresses_;
   std::size_t given_address_count_;
+  std::size_t current_address_count_ = given_address_count_;  // Without the former ones.
+  std::vector<std::string> former_addresses_;  // Of nodes that an earlier NodeList had, the most recent first.
   ForkSafeValue<std::vector<std::string>> listed_addresses_;  // The last NodeList.
   std::map<std::string, Error> last_errors_;
 

@@ -45,7 +45,8 @@ class ChangeFeed::Source final : public client::LoopStream<ChangeBatch> {
     } else if (error_) {
       return std::unexpected(*error_);
     } else if (has_ended()) {
-      return Batch();
+      if (query_.after_version <= get_core()->get_dispatcher().get_known_version()) return Batch();
+      if (!is_requesting_) confirm_cursor();
     }
     if (!is_requesting_ && !has_ended()) send_request(encode_log_query(query_), &Source::handle_page);
     return result;
@@ -76,15 +77,17 @@ class ChangeFeed::Source final : public client::LoopStream<ChangeBatch> {
   void handle_page(client::Response& response) {
     Result<client::LogPage> page = decode_log_page(response);
     if (!page) return handle_error(std::move(page.error()));
-    if (query_.after_version > get_core()->get_dispatcher().get_known_version()) {
-      // The node lags, or the cursor is of another cluster, and the feed would silently skip commits.
-      proto::Message message;
-      message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
-      return send_request(std::move(message), &Source::handle_confirmed_version);
-    }
+    // The node lags, or the cursor is of another cluster, and the feed would silently skip commits.
+    if (query_.after_version > get_core()->get_dispatcher().get_known_version()) return confirm_cursor();
     for (const LogRecordPtr& record : page->records) append_changes(*record, query_, changes_);
     query_.after_version = std::clamp(page->version, query_.after_version, query_.until_version);
     finish_request();
+  }
+
+  void confirm_cursor() {
+    proto::Message message;
+    message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+    send_request(std::move(message), &Source::handle_confirmed_version);
   }
 
   void handle_confirmed_version(client::Response& response) {

@@ -32,10 +32,12 @@ Future<std::optional<QueueMessage>> QueueClaims::take_message(Transaction transa
                                                               std::string key) {
   const std::shared_ptr<QueueClaims> self = shared_from_this();
   if (core_->is_lost_by_fork()) co_return std::unexpected(core_->get_closed_error());
+  // A close does not wait for a run that it has refused, so it must still find the claim unused.
+  const bool has_run_ended = state.is_run_attempt() && state.get_acceptance().get_outcome().is_committed.has_value();
   std::unique_lock lock(mutex_);
   auto entry = entries_.find(key);
   if (entry != entries_.end() && entry->second.stage == Stage::releasing) co_return std::nullopt;
-  const bool is_first_call = entry != entries_.end() && entry->second.stage == Stage::waiting;
+  const bool is_first_call = entry != entries_.end() && entry->second.stage == Stage::waiting && !has_run_ended;
   if (is_first_call) entry->second.stage = Stage::loading;
   // Only the caller learns how a transaction from `begin` ends.
   if (is_first_call && !state.is_run_attempt()) entries_.erase(entry);

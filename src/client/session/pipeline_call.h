@@ -35,6 +35,7 @@ struct PipelineCall {
   // The next attempt reads only from the servers: at this version (C5), or at one that a leader will confirm.
   Version confirmed_version = 0;
   bool needs_confirmation = false;
+  bool needs_validation = false;  // Without writes, it sends VALIDATE instead of a commit (C9).
 
   // The steps that the caller awaits; see Transaction.
   std::optional<Future<void>> turn_future;

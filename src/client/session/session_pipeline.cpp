@@ -292,6 +292,7 @@ bool SessionPipeline::start_attempt() {
   }
 
   std::shared_ptr<TransactionState> attempt = call->attempt.lock();
+  call->needs_confirmation |= call->needs_validation;
   if (!call->turn_promise) {
     attempt = std::make_shared<TransactionState>(call->session->core, call->session,
                                                  BeginOptions{.allow_stale = !call->needs_confirmation},

@@ -10,6 +10,7 @@
 //   C6    outcome_discarded fails its call, but later commits stay pending.
 //   C7    A begin transaction reads from the servers, and has one attempt. Caller-owned sequences are refused.
 //   C8    After a conflict that delays later calls, they briefly share one reservation.
+//   C9    If out_of_space refuses a commit without writes, the call reads the servers, and only validates its reads.
 //   T1    At its timeout or cancellation, a call with pending writes fails with unknown_outcome, and any other with a
 //         retryable error.
 //   T2    A call that has returned never runs again, but its commit stays pending.
@@ -127,6 +128,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // Returns true if the attempt would overtake the runs that wait for a key. The call then runs again.
   bool defer_to_hot_key_queue(const CallPointer& call);
   void submit_commit(const CallPointer& call, bool has_reads, bool has_mutations);
+  void validate_attempt(const CallPointer& call);
   void share_reservation(PipelineCall& call, proto::CommitRequest& request);
   void send_commit(PendingCommit& commit, proto::Message message);
   PendingCommit* find_commit(std::uint64_t sequence);

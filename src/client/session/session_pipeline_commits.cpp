@@ -26,6 +26,9 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
   const bool follows_rejection = std::exchange(call->confirmed_version, 0) != 0;
   call->needs_confirmation = call->needs_empty_pipeline = false;
   call->error = nullptr;
+  // A read-only commit stays pending after its call's timeout, and its success frees the reads.
+  if (!call->is_run && attempt.is_decided_) return return_call(call, *attempt.commit_result_);
+  attempt.merge_conflict_ranges();
   // The call stays in its position, also behind the calls that a rejection has put back while its reads were ending.
   // If the session has ended, `advance` fails it.
   if (call != calls_[std::to_underlying(Stage::waiting)].front()) return;
@@ -37,6 +40,7 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
     if (Result<void> checked = attempt.check_commit_preconditions(); !checked) {
       return return_call(call, std::unexpected(classify_unapplied_error(std::move(checked.error()))));
     }
+    if (call->needs_validation) return validate_attempt(call);
     return submit_commit(call, /*has_reads=*/true, !attempt.mutations_.empty());
   }
   // Whatever the function made of a failed read, it did not see the data that it asked for.
@@ -66,6 +70,7 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
     call->error = std::make_unique<Error>(std::move(checked.error()));
     has_mutations = false;
   }
+  if (call->needs_validation && !has_mutations) return validate_attempt(call);
   // Without mutations, reads at a confirmed version need no validation (C5). Some commit must test for a fence.
   if (has_mutations || !follows_rejection) return submit_commit(call, has_mutations, has_mutations);
   const Result<Version> result =
@@ -139,6 +144,26 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
                               .transaction = call->sealed_attempt,
                               .reservation_token = request.reservation_token()});
   send_commit(pending_commits_.back(), std::move(message));
+}
+
+// C9. The call keeps its turn, because no sequence orders the request. The reads of a run have a confirmed version, so
+// only a fence can invalidate them.
+void SessionPipeline::validate_attempt(const CallPointer& call) {
+  running_call_ = call;
+  auto callback = [this, self = shared_from_this(), call](const Response& response) {
+    if (call->stage == Stage::returned) return;
+    running_call_ = nullptr;
+    TransactionState& attempt = *call->sealed_attempt;
+    Result<Version> result = TransactionState::decode_commit_result(response);
+    if (!result && result.error().code == ErrorCode::session_fenced) core_.get_sessions().mark_fenced(entry_);
+    if (result && call->is_run && attempt.get_snapshot_version() != 0) result = attempt.get_snapshot_version();
+    if (result && call->error) result = std::unexpected(*call->error);
+    attempt.is_decided_ = result || is_decided_rejection(result.error().code);
+    attempt.record_commit_result(result);
+    return_call(call, std::move(result));
+    advance();
+  };
+  call->sealed_attempt->send_validation(/*has_reads=*/!call->is_run, call->run.deadline, std::move(callback));
 }
 
 // C8. A conflict costs the session a round trip. With one for each call, its backlog would grow without bound.
@@ -291,6 +316,10 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
     return;
   }
   call->run.is_reserved = rejected.is_reserved;
+  if (error.code == ErrorCode::out_of_space && !rejected.has_mutations) {
+    call->needs_validation = call->needs_empty_pipeline = true;
+    return move_call(*call, Stage::waiting, /*is_first=*/true);
+  }
   if (!call->is_run || !is_retryable_rejection(error.code)) return return_call(call, *rejected.result);
   if (error.code == ErrorCode::conflict && !calls_[std::to_underlying(Stage::waiting)].empty()) {
     shared_token_ = rejected.reservation_token != 0 ? rejected.reservation_token : core_.get_loop().draw_random();
@@ -313,8 +342,14 @@ void SessionPipeline::finish_commit(PendingCommit& commit, const Result<Version>
   const std::shared_ptr<TransactionState> transaction = commit.transaction.lock();
   // The result of an attempt whose call has returned is final. A transaction may ask again.
   if (!transaction || (!commit.call && transaction->is_run_attempt())) return;
-  transaction->is_decided_ = true;
   transaction->is_outcome_unknown_ = false;
+  const bool is_refused = !result && is_refusal(result.error().code);
+  // After a refusal, another call makes a new attempt, unless the caller has been told to resolve this sequence.
+  transaction->is_decided_ |= !is_refused || commit.is_reported_unknown;
+  if (is_refused && commit.is_reported_unknown) {
+    return transaction->record_commit_result(std::unexpected(classify_unapplied_error(
+        format_error(ErrorCode::aborted, "sequence {} was refused: {}", commit.sequence, result.error().message))));
+  }
   transaction->record_commit_result(result);
 }
 

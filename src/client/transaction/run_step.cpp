@@ -115,6 +115,7 @@ void RunStep::submit_attempt(bool has_function_failed) {
     return handle_failure(
         classify_unapplied_error(format_error(ErrorCode::timeout, "the timeout expired while reads were in progress")));
   }
+  attempt.merge_conflict_ranges();
   if (has_function_failed || attempt.mutations_.empty()) return validate_attempt();
 
   HotKeyQueues& hot_keys = core.get_hot_keys();

@@ -275,7 +275,6 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
   const auto lock = try_lock_loop(state);
   return state.get_core().start_operation<std::optional<Transaction>, Ordering::ordered>(
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
-        state->merge_conflict_ranges();
         if (state->get_call())
           return state->get_pipeline().finish_attempt(state, has_function_failed, std::move(promise));
         client::RunStep::finish_attempt(std::move(state), has_function_failed, std::move(promise));

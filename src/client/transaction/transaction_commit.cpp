@@ -71,7 +71,7 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     callback(std::unexpected(std::move(error)));
   };
   const bool is_cached = session_ && session_->is_cached;
-  if (is_cached && caller_id && caller_id != commit_id_) {
+  if (is_cached && caller_id && (caller_id != commit_id_ || (!is_decided_ && !is_outcome_unknown_))) {
     return refuse_id(
         format_error(ErrorCode::invalid_argument,
                      "a session with cache_ranges numbers its commits itself: omit client_id and sequence"));

@@ -124,8 +124,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback);
   // Requires seal_transaction(). `caller_id` has been validated.
   void start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback);
-  // Requires seal_transaction(). Makes the ranges of add_conflict_range count as reads, if any read has chosen a
-  // version.
+  // Requires seal_transaction(), and that the reads have ended. Makes the ranges of add_conflict_range count as reads,
+  // if any read has chosen a version.
   void merge_conflict_ranges();
   // True if the reads may see pending writes of the session, which no stored version has yet.
   bool has_cached_reads() const { return cached_reads_.has_value(); }

@@ -329,7 +329,7 @@ bool Resolver::decide_sequence(const RequestView& request, LoadedOutcomes* loade
     return false;
   }
 
-  if (request.kind == Request::COMMIT && (request.generation != 0 || !is_safeguard_enabled("sessionless_abort")) &&
+  if ((request.generation != 0 || (request.kind == Request::COMMIT && !is_safeguard_enabled("sessionless_abort"))) &&
       !check_generation(request, record, leases_, reply)) {
     return false;
   }

@@ -164,6 +164,35 @@ TEST_F(SessionTest, UnknownCommitsWithCallerSequencesCanBeRepeatedInOrder) {
   EXPECT_EQ(get_value(database, "state"), "3");
 }
 
+TEST_F(SessionTest, FencedSessionAbortsNoSequenceThatItsSuccessorRepeats) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const std::array databases{connect_client(get_follower(0)), connect_client(get_follower(1))};
+  const Session old_session = require_value(wait_for(databases[0].open_session("actor")));
+  intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) { return is_commit_of(frame, "actor"); });
+  ASSERT_EQ(get_result_name(wait_for(StateCommit(old_session, 1, "1").start_commit(20ms))), "unknown_outcome");
+  release_frames();
+  const Session session = require_value(wait_for(databases[1].open_session("actor")));
+  EXPECT_EQ(get_result_name(wait_for(StateCommit(old_session, 2, "2").start_commit())), "session_fenced");
+  EXPECT_TRUE(is_success(wait_for(StateCommit(session, 1, "1").start_commit())));
+}
+
+TEST_F(SessionTest, ClosedBulkOpeningFencesNoLaterSession) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const std::array databases{connect_client(get_follower(0)), connect_client(get_follower(1))};
+  require_value(wait_for(databases[0].snapshot()));
+  intercept_frames(FrameAction::postpone, [address = get_follower(0).address](const SimulatedFrame& frame) {
+    return frame.service == Service::client && frame.get_type() == proto::Message::kCommitRequest &&
+           frame.target_address == address;
+  });
+  const Stream<SessionResult> results = databases[0].open_sessions({{"actor"}});
+  run_for(5ms);
+  results.close();
+  const Session session = require_value(wait_for(databases[1].open_session("actor")));
+  release_frames();
+  run_for(1s);
+  EXPECT_TRUE(is_success(wait_for(commit_increment(session))));
+}
+
 TEST_F(SessionTest, CloseOfSessionOrLeaseWaitsForEarlierCommit) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Database database = connect_client(get_follower());

@@ -49,6 +49,19 @@ TEST_F(CachedSessionTest, ReadsOfDiscardedAttemptSucceed) {
   EXPECT_THAT(get_sent_values(), testing::ElementsAre("earlier", "earlier"));
 }
 
+TEST_F(CachedSessionTest, ConflictRangeCountsIfOnlyReadIsPendingWatch) {
+  const auto watch_and_write = [](Transaction& transaction) -> Future<void> {
+    std::ignore = transaction.add_read_conflict_range("protected", "protectee");
+    std::ignore = transaction.watch("watched");
+    co_return transaction.set("key", "value");
+  };
+  for (const bool is_cached : {true, false}) {
+    ASSERT_TRUE(wait_for(is_cached ? session.run(watch_and_write) : database.run(watch_and_write)));
+    std::erase_if(first.commits, [](const proto::CommitRequest& request) { return request.mutations().empty(); });
+    EXPECT_THAT(first.commits.back().reads(), testing::HasSubstr("protected")) << is_cached;
+  }
+}
+
 TEST_F(CachedSessionTest, FullDiskFailsCallsAtOnce) {
   first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false, 3);
   Future<void> earlier = run_write("earlier");
@@ -59,6 +72,48 @@ TEST_F(CachedSessionTest, FullDiskFailsCallsAtOnce) {
   EXPECT_FALSE(first.commits.back().is_pipelined());
   scheduler.run_for(1s);
   EXPECT_THAT(get_sent_values(), testing::ElementsAre("last"));
+}
+
+TEST_F(CachedSessionTest, CommitThatFullDiskHasRefusedCanBeRepeated) {
+  const Transaction transaction = session.begin();
+  ASSERT_TRUE(transaction.set("key", "value"));
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false);
+  ASSERT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::out_of_space, true));
+  EXPECT_TRUE(wait_for(transaction.commit()));
+  EXPECT_THAT(get_sent_values(), testing::ElementsAre("value", "value"));
+}
+
+TEST_F(CachedSessionTest, FullDiskLetsReadsContinueUntilFence) {
+  const auto read_key = [](Transaction& transaction) { return transaction.get("actor/key"); };
+  first.rows = {{"actor/key", "value"}};
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false);
+  EXPECT_EQ(wait_for(session.run(read_key)).value(), "value");
+  EXPECT_EQ(first.commits.back().kind(), proto::CommitRequest::VALIDATE);
+
+  const Transaction transaction = session.begin({.allow_stale = true});
+  ASSERT_TRUE(wait_for(transaction.get("actor/key")));
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false);
+  EXPECT_TRUE(wait_for(transaction.commit()));
+  EXPECT_EQ(first.commits.back().kind(), proto::CommitRequest::VALIDATE);
+  EXPECT_NE(first.commits.back().reads(), "");
+
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false);
+  first.script.emplace_back(proto::CommitReply());  // Confirms the version of the second attempt.
+  first.add_error(ErrorCode::session_fenced, /*was_forwarded=*/true);
+  EXPECT_THAT(wait_for(session.run(read_key)), HasError(ErrorCode::session_fenced, false));
+}
+
+TEST_F(CachedSessionTest, RepeatedReadOnlyCommitYieldsVersionThatValidatedItsReads) {
+  const Transaction transaction = session.begin({.allow_stale = true});
+  ASSERT_TRUE(wait_for(transaction.get("key")));
+  ASSERT_THAT(wait_for(transaction.commit({.timeout = 1us})), HasError(ErrorCode::timeout, true));
+  Future<void> write = session.run([&](Transaction& writer) -> Future<void> {
+    std::ignore = co_await database.sleep_for(100ms);
+    co_return writer.set("key", "new");
+  });
+  const Version version = wait_for(transaction.commit()).value();
+  ASSERT_TRUE(wait_for(std::move(write)));
+  EXPECT_LT(version, first.version);
 }
 
 TEST_F(CachedSessionTest, FullDiskDoesNotFailForwardedCommit) {

@@ -97,6 +97,22 @@ TEST_F(ConnectionTest, EmptyNodeListKeepsDiscoveredAddresses) {
   EXPECT_TRUE(commit_write(database));
 }
 
+TEST_F(ConnectionTest, ReturnsToNodeThatLastListOmitted) {
+  first.peers = {"first:1", "second:1"};
+  ASSERT_TRUE(commit_write(database));
+  // The next connection to the first node brings a list without the second.
+  first.peers = {"first:1"};
+  first.host.set_paused(true);
+  second.host.set_paused(true);
+  ASSERT_FALSE(commit_write(database, {.timeout = 2s}));
+  first.host.set_paused(false);
+  ASSERT_TRUE(commit_write(database));
+  scheduler.run_for(5s);
+  second.host.set_paused(false);
+  first.host.crash();
+  EXPECT_TRUE(commit_write(database));
+}
+
 TEST_F(ConnectionTest, HedgesSnapshotReadsWhileNodeIsPaused) {
   first.peers = {"second:1"};
   first.rows = second.rows = {{"key", "value"}};
