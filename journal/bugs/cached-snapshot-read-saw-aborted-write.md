@@ -11,3 +11,6 @@ Found by a model acting as tester (model-labelled).
 - **Test.** `CachedSessionTest.SnapshotReadSeesNoWriteThatIsAbortedAndDiscarded` and
   `test_ordinary_read_after_a_snapshot_read_sees_the_same_state`.
 - **Cost.** In a cached session, a `snapshot=True` read costs a round trip, and ends the pipelining of the calls before it.
+
+The first form of the fix still chose a newer version when an earlier read-only call landed between two such reads. A load of transfers
+and audits showed 16 wrong sums in 6,208 calls. `CachedSessionTest.SnapshotReadsKeepTheirVersionWhileEarlierReadOnlyCallLands` covers it.

@@ -284,9 +284,10 @@ void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
   }
   if (needs_confirmation_) return confirm_version(std::move(read));
   proto::ReadRequest& request = *message.mutable_read_request();
-  // A node chooses no version older than the commits whose replies this client has received.
-  const bool is_outdated =
-      cached_reads_ && get_snapshot_version() < cached_reads_->get_cache().get_min_server_version();
+  // A node chooses no version older than the commits whose replies this client has received. After a read without
+  // conflicts, only commits without writes can still land (R6).
+  const bool is_outdated = cached_reads_ && !cached_reads_->has_snapshot_version() &&
+                           get_snapshot_version() < cached_reads_->get_cache().get_min_server_version();
   request.set_version(is_outdated ? 0 : get_snapshot_version());
   request.set_starts_transaction(get_snapshot_version() == 0);
   const Instant deadline = read->deadline;

@@ -62,6 +62,21 @@ TEST_F(CachedSessionTest, ConflictRangeCountsIfOnlyReadIsPendingWatch) {
   }
 }
 
+TEST_F(CachedSessionTest, SnapshotReadsKeepTheirVersionWhileEarlierReadOnlyCallLands) {
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/true, /*count=*/3);
+  Future<void> earlier = session.run([](Transaction&) -> Future<void> { co_return {}; });
+  const auto read_twice = [&](Transaction& transaction) -> Future<void> {
+    std::ignore = co_await transaction.get("first", {.snapshot = true});
+    const Version version = transaction.get_snapshot_version();
+    EXPECT_FALSE(earlier.await_ready());
+    std::ignore = co_await earlier;
+    std::ignore = co_await transaction.get("second", {.snapshot = true});
+    EXPECT_EQ(first.reads.back().version(), version);
+    co_return {};
+  };
+  EXPECT_TRUE(wait_for(session.run(read_twice)));
+}
+
 TEST_F(CachedSessionTest, FullDiskFailsCallsAtOnce) {
   first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false, 3);
   Future<void> earlier = run_write("earlier");
