@@ -1,6 +1,7 @@
 #include "table/rows/rocksdb/range_deletions.h"
 
 #include "table/rows/buffer/cleared_ranges.h"
+#include "table/rows/row_store.h"
 
 namespace tillerkv {
 namespace {
@@ -20,6 +21,7 @@ class DeletionPlanner {
   DeletionPlanner(const RowLayer& flushed_rows, SizeEstimator estimate_size)
       : flushed_rows_(flushed_rows), estimate_size_(estimate_size) {}
 
+  // The ranges ascend.
   void add_range(KeyRange range, bool needs_range_tombstone) {
     const std::size_t old_key_count = deletions_.keys.size();
     if (list_small_range(range) && !needs_range_tombstone) return;
@@ -32,16 +34,27 @@ class DeletionPlanner {
   RangeDeletions take_deletions() { return std::move(deletions_); }
 
  private:
+  // All ranges share one cursor, because a seek reads the block of the next row, however large and distant that is.
+  Result<void> seek_forward(const KeyRange& range) {
+    if (!cursor_) {
+      cursor_ = flushed_rows_.create_cursor({.begin = "", .end = kRowKeyLimit, .version = kNewestVersion});
+    } else if (const LayerCursor::Position& position = cursor_->get_position();
+               position.is_at_end || position.key >= (position.is_suspended ? range.end : range.begin)) {
+      return {};
+    }
+    return cursor_->seek_key(range.begin);
+  }
+
   // Counts the deleted bytes of any range. Returns true if it appended all keys.
   bool list_small_range(const KeyRange& range) {
-    const auto cursor = flushed_rows_.create_cursor({range.begin, range.end, false, kNewestVersion});
-    const LayerCursor::Position& position = cursor->get_position();
+    Result<void> result = seek_forward(range);
+    const LayerCursor::Position& position = cursor_->get_position();
+    const auto is_past_range = [&] { return position.is_at_end || position.key >= range.end; };
     std::size_t row_count = 0;
     std::size_t key_memory_bytes = key_memory_bytes_;
     std::uint64_t bytes = 0;
     bool is_small = true;
-    Result<void> result = cursor->seek_key(range.begin);
-    for (; result && !position.is_at_end && !position.is_suspended; result = cursor->advance_key()) {
+    for (; result && !is_past_range() && !position.is_suspended; result = cursor_->advance_key()) {
       const std::uint64_t row_bytes = position.key.size() + position.row->value->size();
       key_memory_bytes += sizeof(std::string) + position.key.size();
       is_small &= ++row_count <= kMaxSmallRowCount && bytes <= kMaxSmallBytes && key_memory_bytes <= kMaxKeyMemoryBytes;
@@ -54,8 +67,9 @@ class DeletionPlanner {
       }
       bytes += row_bytes;
     }
-    const bool is_complete = result && position.is_at_end;
+    const bool is_complete = result && is_past_range();
     if (!is_complete) bytes += estimate_size_(result ? position.key : range.begin, range.end);
+    if (!result) cursor_.reset();
     deletions_.deleted_bytes += bytes;
     if (!is_complete || !is_small) return false;
     key_memory_bytes_ = key_memory_bytes;
@@ -64,6 +78,7 @@ class DeletionPlanner {
 
   const RowLayer& flushed_rows_;
   const SizeEstimator estimate_size_;
+  std::unique_ptr<LayerCursor> cursor_;  // Null before the first range, and after an error.
   RangeDeletions deletions_;
   std::size_t key_memory_bytes_ = 0;
   std::size_t enumerated_row_count_ = 0;
