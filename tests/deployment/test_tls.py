@@ -362,6 +362,11 @@ def test_backup_needs_admin_role(cluster, tmp_path):
     assert cluster.run_command("admin", "backup", tmp_path / "backup").returncode == 0
 
 
+def test_purge_without_admin_role_is_refused(cluster):
+    result = cluster.run_command("read-write", "purge", "--prefix", "player/", "--timeout", 20)
+    assert "a purge needs the admin role" in result.stderr and result.returncode not in (0, 4)
+
+
 def test_clients_at_their_limit_do_not_lock_out_servers_or_admins(tmp_path):
     with start_two_node_cluster(
         tmp_path, "--tls", "--tables", "1", f"--node-arg=--max-connections={MAX_CONNECTIONS}"

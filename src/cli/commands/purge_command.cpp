@@ -31,14 +31,17 @@ Result<Version> confirm_version(const PurgeArguments& arguments) {
 }
 
 // Returns what remains to be done, or an empty string.
-std::string run_round(const ClusterState& state, PurgeProgress& progress) {
+Result<std::string> run_round(const ClusterState& state, PurgeProgress& progress) {
   if (state.topology.servers().empty()) return "no node that replied knows the table servers";
   QuerySet queries(state.cluster_id, kQueryTimeout);
+  std::optional<Error> refusal;
   proto::Message message;
   *message.mutable_purge_request() = progress.get_request();
   for (const proto::Server& server : state.topology.servers()) {
     for (const Service service : {Service::repair, Service::log}) {
-      const auto handle_reply = [&progress, &name = server.name(), service](const Result<QueryReply>& result) {
+      const auto handle_reply = [&progress, &refusal, &name = server.name(),
+                                 service](const Result<QueryReply>& result) {
+        if (!result && result.error().code == ErrorCode::permission_denied) refusal = result.error();
         Result<proto::PurgeReply> reply = make_error(ErrorCode::unavailable, "another server has its address");
         if (!result) reply = std::unexpected(result.error());
         if (result && result->peer.name() == name) reply = result->message.purge_reply();
@@ -49,6 +52,7 @@ std::string run_round(const ClusterState& state, PurgeProgress& progress) {
     }
   }
   queries.run_queries();
+  if (refusal) return make_error(ErrorCode::permission_denied, "a purge needs the admin role: {}", refusal->message);
   std::vector<std::string> causes;
   for (const auto& [cause, names] : progress.finish_round()) {
     causes.push_back(names.size() > kMaxListedServerCount
@@ -70,7 +74,10 @@ Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
       arguments.prefix.empty() ? KeyRange{"", std::string(kKeySpaceEnd)} : get_prefix_range(arguments.prefix),
       *version);
   for (std::string last_causes;; std::this_thread::sleep_for(kPollInterval)) {
-    const std::string causes = run_round(collect_cluster_state(arguments.node_addresses, {}, kStatusTimeout), progress);
+    const Result<std::string> round =
+        run_round(collect_cluster_state(arguments.node_addresses, {}, kStatusTimeout), progress);
+    RETURN_IF_ERROR(round);
+    const std::string& causes = *round;
     if (causes.empty()) break;
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(ErrorCode::timeout, "the purge is incomplete after {} s: {}", to_seconds(arguments.timeout),

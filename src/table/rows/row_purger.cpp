@@ -90,7 +90,10 @@ bool RowPurger::are_files_deleted(const Purge& purge, const FlushedState& state)
   std::error_code error;
   for (fs::directory_iterator entry(directory.get_database_path(), error), end; !error && entry != end;
        entry.increment(error)) {
-    const std::optional<std::uint64_t> number = parse_table_number(entry->path().filename().native());
+    const std::string name = entry->path().filename();
+    // Only the rebuild of the store removes it, and its keys are unknown.
+    if (name.starts_with(kUnlistedPrefix)) return false;
+    const std::optional<std::uint64_t> number = parse_table_number(name);
     if (number && *number <= max_number && !live_numbers.contains(*number)) return false;
   }
   return !error && sync_directory(directory.get_database_path()) && sync_directory(directory.get_history_path());

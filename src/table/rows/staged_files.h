@@ -41,7 +41,7 @@ class StagedFiles {
   virtual Result<void> write_file(std::string_view name, std::string_view rows) = 0;
   // Returns `corruption` if the file is missing or damaged.
   virtual Result<std::unique_ptr<StagedFileReader>> open_file(std::string_view name) = 0;
-  // In order of name. Omits files that are too damaged to open.
+  // In order of name. A file that is too damaged to open has the keys "" and kKeySpaceEnd, and a row_count of 0.
   virtual Result<std::vector<StagedFile>> list_files() = 0;
   // Ignores a missing file, and does not affect an earlier ingestion. A crash may undo it.
   virtual Result<void> remove_file(std::string_view name) = 0;

@@ -95,5 +95,36 @@ TEST_F(PurgeTest, WaitsForHistoryThatLinksToReplacedTables) {
   EXPECT_TRUE(list_stored_value_ids().empty());
 }
 
+TEST_F(PurgeTest, WaitsForRemovalOfUnlistedTable) {
+  reopen_store();
+  write_version(1, pack_mutations({{MutationType::set, "key", "row"}}));
+  require_success(store_->raise_gc_watermark(1));
+  const std::string path = options_.directory + "/newest/UNLISTED-99";
+  std::ofstream(path) << kValuePrefix;
+  const auto is_waiting_for_files = [&](const KeyRange& range) {
+    const Result<void> result = store_->purge_rows(range, 1);
+    return !result && result.error().message.contains("row files");
+  };
+  // The purges run in order, so the first one has been examined when the second has compacted its range.
+  for (const KeyRange& range : {KeyRange{"a", "z"}, KeyRange{"b", "z"}}) {
+    ASSERT_TRUE(wait_until([&] { return is_waiting_for_files(range) || store_->purge_rows(range, 1); }));
+  }
+  EXPECT_TRUE(is_waiting_for_files({"a", "z"}));
+  std::filesystem::remove(path);
+  EXPECT_TRUE(wait_until([&] { return store_->purge_rows({"a", "z"}, 1).has_value(); }));
+}
+
+// A purge waits for each listed file that may overlap its range, and the end of an import removes the listed files.
+TEST_F(PurgeTest, ListsUnreadableStagedFileWithAllKeys) {
+  reopen_store();
+  std::string rows;
+  append_row(rows, "key", "row");
+  require_success(store_->get_staged_files().write_file("part", rows));
+  std::fstream(options_.directory + "/staged/part.staged").seekp(-1, std::ios::end) << '!';
+  reopen_store();
+  const std::vector<StagedFile> expected_files{{"part", "", std::string(kKeySpaceEnd)}};
+  EXPECT_TRUE(store_->get_staged_files().list_files().value() == expected_files);
+}
+
 }  // namespace
 }  // namespace tillerkv

@@ -92,7 +92,7 @@ Result<std::vector<StagedFile>> StagedDirectory::list_files() {
     const std::string name = entry->path().stem();
     if (entry->path().extension() != kExtension || !validate_staged_name(name)) continue;
     Result<StagedFile> file = describe_file(name);
-    if (!file && file.error().code == ErrorCode::corruption) continue;
+    if (!file && file.error().code == ErrorCode::corruption) file = StagedFile{name, "", std::string(kKeySpaceEnd)};
     RETURN_IF_ERROR(file);
     files.push_back(std::move(*file));
   }

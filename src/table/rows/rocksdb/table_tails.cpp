@@ -121,7 +121,7 @@ Result<void> preserve_unlisted_tables(const fs::path& directory, const std::set<
                       *numbers.begin());
   }
   for (const std::uint64_t number : numbers) {
-    const fs::path link_path = directory / fmt::format("UNLISTED-{}", number);
+    const fs::path link_path = directory / fmt::format("{}{}", kUnlistedPrefix, number);
     std::error_code error;
     fs::create_hard_link(directory / fmt::format("{:06}.sst", number), link_path, error);
     if (error != std::errc::file_exists) RETURN_IF_ERROR(convert_file_error(error, link_path));

@@ -10,6 +10,8 @@ namespace tillerkv {
 
 // Precedes the table number in the name of a copy.
 inline constexpr std::string_view kTailPrefix = "TAIL-";
+// Precedes the number of a table that is kept although the manifest does not list it.
+inline constexpr std::string_view kUnlistedPrefix = "UNLISTED-";
 
 // Not thread-safe.
 class TailWriter {
