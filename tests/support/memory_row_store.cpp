@@ -73,7 +73,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     return {};
   }
 
-  Result<void> check_ingestion(const Ingestion& ingestion) override {
+  Result<void> check_ingestion(const Ingestion& ingestion) {
     const std::lock_guard lock(mutex_);
     std::vector<StagedFile> files;
     for (const std::string& name : ingestion.file_names) {
@@ -162,6 +162,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
   }
 
   Result<std::string> read_saved_records(std::uint64_t index) const override {
+    if (std::exchange(durable_state_.should_fail_saved_read, false)) return make_error(ErrorCode::io_error, "injected");
     const auto entry = state_.saved_records.lower_bound(index);
     return entry == state_.saved_records.end() ? std::string() : entry->second;
   }
@@ -214,6 +215,9 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     const std::lock_guard lock(mutex_);
     if (base_version < state_.gc_watermark) {
       return make_error(ErrorCode::transaction_too_old, "version {} is below the GC watermark", base_version);
+    }
+    if (base_version < durable_state_.intact_changes_version) {
+      return make_error(ErrorCode::corruption, "the history of version {} is damaged", base_version);
     }
     RowChanges changes{range.end, last_version};
     std::map<Version, std::string> entries;

@@ -23,12 +23,14 @@ struct MemoryRowState {
   // newest version of each, unless an unconditional clear has deleted the key since locate_damage.
   std::vector<KeyRange> damaged_ranges;
   std::vector<KeyRange> erased_ranges;  // Of those clears.
+  Version intact_changes_version = 0;   // read_changes fails with `corruption` for a lower base_version.
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
   std::optional<Error> space_error;
   std::optional<std::uint64_t> space_credit;  // Writes consume it. Absent: the disk has no limit.
   bool can_reopen_files = true;
   bool should_restore = false;
+  bool should_fail_saved_read = false;                           // The next read_saved_records fails.
   std::map<std::uint64_t, std::string> saved_records;            // By last index.
   std::map<std::string, std::string, std::less<>> staged_files;  // Packed rows, by name.
   // The erased rows if has_erased_rows; otherwise a suspended rebuild, or null.

@@ -124,13 +124,6 @@ class RocksRowStore final : public RowStore {
     return write_entries(entries, metadata);
   }
 
-  Result<void> check_ingestion(const Ingestion& ingestion) override {
-    return damage_detector_.repeat_read([&]() -> Result<void> {
-      RETURN_IF_ERROR(database_.get_staged_directory().describe_ingestion(ingestion));
-      return {};
-    });
-  }
-
   StagedFiles& get_staged_files() override { return database_.get_staged_directory(); }
 
   Result<void> flush_writes() override {
@@ -282,7 +275,13 @@ class RocksRowStore final : public RowStore {
   std::uint64_t get_saved_index() const override { return saved_index_; }
 
   Result<std::string> read_saved_records(std::uint64_t index) const override {
-    return tillerkv::read_saved_records(directory_.get_database_path(), index);
+    Result<std::string> records;
+    RETURN_IF_ERROR(damage_detector_.repeat_read([&]() -> Result<void> {
+      records = tillerkv::read_saved_records(directory_.get_database_path(), index);
+      RETURN_IF_ERROR(records);
+      return {};
+    }));
+    return records;
   }
 
  private:

@@ -86,11 +86,10 @@ class RowStore {
   virtual Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) = 0;
   // One write that consists of `ingestion` and then `entries`. The ingestion equals a clear_range of each range and a
   // set of each row, under the rules of write_mutations, but reads no rows and normally waits for no flush.
-  // An error that check_ingestion would have returned changes nothing, and leaves the store usable.
+  // Returns `corruption` if a file is missing or does not open, and invalid_argument for a malformed `ingestion`. Those
+  // errors change nothing, and leave the store usable.
   virtual Result<void> ingest_files(const Ingestion& ingestion, std::span<const VersionedMutations> entries,
                                     std::string_view metadata) = 0;
-  // Returns `corruption` if a file is missing or does not open, and invalid_argument for a malformed `ingestion`.
-  virtual Result<void> check_ingestion(const Ingestion& ingestion) = 0;
   virtual StagedFiles& get_staged_files() = 0;
   // Makes all completed writes durable. Writes continue meanwhile. After out_of_space, reads still work, writes
   // succeed while they fit in memory, and the call can be repeated.

@@ -248,8 +248,15 @@ void LogApplier::handle_gap(const proto::LogBase& base) {
 
 void LogApplier::cross_gap() {
   if (!gap_base_) return;
-  const std::vector<LogRecordPtr> records = load_saved_records(*store_, writer_->get_position().point.index + 1);
-  if (!records.empty()) return apply_saved_records(records);
+  const std::uint64_t applied_index = writer_->get_position().point.index;
+  const Result<std::vector<LogRecordPtr>> records = load_saved_records(*store_, applied_index + 1);
+  if (!records) return record_error(records.error());
+  if (!records->empty()) return apply_saved_records(*records);
+  // The saved records have passed this base, and another log replica has a higher one.
+  if (applied_index >= gap_base_->point().index()) {
+    gap_base_.reset();
+    return follow_log();
+  }
   if (const Result<void> result = writer_->skip_to_base(*gap_base_); !result) return record_error(result.error());
   gap_base_.reset();
   watches_.publish_restart(writer_->get_position().point);

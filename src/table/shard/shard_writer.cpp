@@ -110,6 +110,8 @@ Result<void> ShardWriter::distrust_range(const KeyRange& range) {
 Result<void> ShardWriter::erase_range(const KeyRange& range) {
   std::string mutations;
   append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+  // A damaged block at the end of a table may also hold the local rows. The write replaces the others anyway.
+  append_topology_row(mutations, *view_.layout.topology);
   entries_.push_back({position_.point.version, mutations, /*has_unconditional_clears=*/true});
   view_.layout.distrusted.remove_range(range);
   return withdraw_range(range);

@@ -29,7 +29,6 @@ class FlushBacklogRowStore final : public RowStore {
                             std::string_view metadata) override {
     return store_->ingest_files(ingestion, entries, metadata);
   }
-  Result<void> check_ingestion(const Ingestion& ingestion) override { return store_->check_ingestion(ingestion); }
   StagedFiles& get_staged_files() override { return store_->get_staged_files(); }
   Result<void> flush_writes() override { return store_->flush_writes(); }
   std::string get_durable_metadata() const override { return store_->get_durable_metadata(); }

@@ -140,6 +140,20 @@ TEST(RepairTest, ServesErasedRowsBehindTrimmedLog) {
   EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
 }
 
+TEST(RepairTest, RepeatsFailedReadOfSavedRecords) {
+  RepairCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
+  cluster.run_commits(1s);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  MemoryRowState& disk = cluster.get_server('a').disk;
+  auto erased_state = std::make_shared<MemoryRowState>(*disk.other_state);
+  erased_state->should_fail_saved_read = true;
+  disk.other_state = std::move(erased_state);
+  cluster.run_commits(20s);
+  EXPECT_FALSE(disk.should_fail_saved_read);
+  EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
+}
+
 TEST(RepairTest, SavedRecordsSurviveRestartsAndTopologyChanges) {
   for (int restart_second = 0; restart_second < 14; ++restart_second) {
     SCOPED_TRACE(restart_second);

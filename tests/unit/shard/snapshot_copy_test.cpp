@@ -190,6 +190,52 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotAfterOutageOfAllSources) {
   EXPECT_TRUE(is_snapshot_copied(version));
 }
 
+TEST_F(SnapshotCopyTest, HoldsSnapshotAfterRepeatedResetsAtOneKey) {
+  const Version version = open_long_snapshot();
+  run_snapshots(1s);
+  cluster.network.set_filter([](const SimulatedFrame& frame) {
+    const bool is_reset = frame.get_type() == proto::Message::kCopyRequest &&
+                          frame.decode_message().copy_request().kind() == proto::CopyRequest::ROWS;
+    return is_reset ? FrameAction::reset : FrameAction::deliver;
+  });
+  start_copy();
+  run_snapshots(20s);
+  cluster.network.set_filter(nullptr);
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+// Only "c" holds the snapshot, and it is stopped.
+class LastHistoryCopyTest : public SnapshotCopyTest {
+ protected:
+  LastHistoryCopyTest() {
+    run_snapshots(1s);
+    for (const char name : {'a', 'b'}) cluster.discard_history(name);
+    cluster.stop_server('c');
+    start_copy();
+  }
+
+  const Version version = open_long_snapshot();
+};
+
+TEST_F(LastHistoryCopyTest, WaitsForSourceThatReturns) {
+  run_snapshots(8s);
+  cluster.start_server('c');
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+TEST_F(LastHistoryCopyTest, CopiesNewestRowsIfSourceStaysDown) { finish_copy(); }
+
+TEST_F(SnapshotCopyTest, CopiesNewestRowsIfEverySourceHasDamagedHistory) {
+  open_long_snapshot();
+  run_snapshots(1s);
+  const Version intact_version = cluster.log.get_point().version;
+  for (const char name : {'a', 'b', 'c'}) cluster.get_server(name).disk.intact_changes_version = intact_version;
+  start_copy();
+  finish_copy();
+}
+
 TEST_F(SnapshotCopyTest, HoldsSnapshotAroundRangeThatTargetHasDropped) {
   const Version version = open_long_snapshot();
   run_snapshots(1s);

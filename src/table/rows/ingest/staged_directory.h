@@ -25,7 +25,7 @@ class StagedDirectory final : public StagedFiles {
   Result<std::vector<StagedFile>> list_files() override;
   Result<void> remove_file(std::string_view name) override;
 
-  // Returns the files of `ingestion`, or the error of RowStore::check_ingestion.
+  // Returns the files of `ingestion`, or the error that RowStore::ingest_files documents.
   Result<std::vector<StagedFile>> describe_ingestion(const Ingestion& ingestion);
   // The result has its own links to the files.
   Result<std::shared_ptr<const IngestedRows>> link_ingestion(const Ingestion& ingestion);

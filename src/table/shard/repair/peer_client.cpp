@@ -18,6 +18,19 @@ bool PeerClient::is_avoided(const std::string& name) const {
   return peer != peers_.end() && loop_.get_time() < peer->second.avoidance_end_time;
 }
 
+bool PeerClient::may_return_soon(const std::string& server_name) const {
+  const auto peer = peers_.find(server_name);
+  const auto start_time = peer == peers_.end() ? std::nullopt : peer->second.outage_start_time;
+  return start_time && loop_.get_time() - *start_time < kHistoryTimeout;
+}
+
+void PeerClient::record_failure(Peer& peer) {
+  const Instant now = loop_.get_time();
+  // Nothing is known about a time without requests.
+  if (!peer.outage_start_time || now >= peer.avoidance_end_time) peer.outage_start_time = now;
+  peer.avoidance_end_time = now + kAvoidanceDuration;
+}
+
 std::vector<std::string> PeerClient::list_sources(std::string_view key, bool includes_incoming) const {
   const TopologyPtr& topology = directory_.get_topology();
   if (!topology) return {};
@@ -57,7 +70,11 @@ void PeerClient::send_to_any(std::vector<std::string> server_names, const proto:
   const std::string name = server_names.front();
   server_names.erase(server_names.begin());
   send_request(name, request, [this, server_names, request, callback](Result<proto::CopyReply>& reply) {
-    reply ? callback(reply) : send_to_any(server_names, request, callback);
+    if (reply) return callback(reply);
+    send_to_any(server_names, request, [callback, error = reply.error()](Result<proto::CopyReply>& next_reply) {
+      if (!next_reply && error.code == ErrorCode::corruption) next_reply = std::unexpected(error);
+      callback(next_reply);
+    });
   });
 }
 
@@ -88,12 +105,15 @@ Result<void> PeerClient::handle_message(const std::string& name, proto::Message&
   Result<proto::CopyReply> reply = std::move(*message.mutable_copy_reply());
   if (reply->has_error()) {
     reply = std::unexpected(decode_error(reply->error()));
-    // A replica that is behind the log delays each refusal.
-    if (reply.error().code == ErrorCode::unavailable)
-      peers_.at(name).avoidance_end_time = loop_.get_time() + kAvoidanceDuration;
   } else if (reply->end() <= request.begin() || reply->end() > request.end() ||
              (request.kind() == proto::CopyRequest::DIGESTS && reply->digests_size() != request.buckets_size())) {
     reply = make_error(ErrorCode::protocol_error, "the reply of {} does not match its request", quote_key(name));
+  }
+  // A replica that is behind the log delays each refusal.
+  if (!reply && reply.error().code == ErrorCode::unavailable) {
+    record_failure(peers_.at(name));
+  } else {
+    peers_.at(name).outage_start_time.reset();
   }
   entry.mapped().callback(reply);
   return {};
@@ -115,7 +135,7 @@ void PeerClient::expire_requests() {
       ++entry;
       continue;
     }
-    peers_.at(entry->second.server_name).avoidance_end_time = now + kAvoidanceDuration;
+    record_failure(peers_.at(entry->second.server_name));
     expired.push_back(std::move(requests_.extract(entry++).mapped()));
   }
   for (auto& [name, peer] : peers_) {
@@ -125,8 +145,9 @@ void PeerClient::expire_requests() {
                 [&](const auto& entry) { return !entry.second.link && entry.second.avoidance_end_time <= now; });
   if (!peers_.empty()) timer_->start(kCheckInterval);
   for (const PendingRequest& pending : expired) {
-    Result<proto::CopyReply> reply =
-        make_error(ErrorCode::timeout, "table server {} did not reply", quote_key(pending.server_name));
+    // handle_close has cleared the deadline.
+    const ErrorCode code = pending.deadline == Instant() ? ErrorCode::unavailable : ErrorCode::timeout;
+    Result<proto::CopyReply> reply = make_error(code, "table server {} did not reply", quote_key(pending.server_name));
     pending.callback(reply);
   }
 }

@@ -7,6 +7,9 @@
 
 namespace tillerkv {
 
+// A copy omits versions that a source may hold only after that source has failed for this long.
+inline constexpr Duration kHistoryTimeout = 15s;
+
 // Sends CopyRequests to other table servers. It connects on demand, and closes unused connections.
 class PeerClient {
  public:
@@ -22,14 +25,18 @@ class PeerClient {
   std::vector<std::string> list_sources(std::string_view key, bool includes_incoming = true) const;
   // Calls `callback` once, within a few seconds and never from inside this call.
   void send_request(const std::string& server_name, proto::CopyRequest request, Callback callback);
-  // Tries `server_names` in order until one succeeds; those with a recent failure last.
+  // Tries `server_names` in order until one succeeds; those with a recent failure last. If all fail, the error is
+  // `corruption` if any was.
   void send_to_any(std::vector<std::string> server_names, const proto::CopyRequest& request, Callback callback);
+  // Whether the last request to `server_name` had no definite reply, and such failures began within kHistoryTimeout.
+  bool may_return_soon(const std::string& server_name) const;
 
  private:
   struct Peer {
     std::unique_ptr<Link> link;
     Instant use_time;
     Instant avoidance_end_time;
+    std::optional<Instant> outage_start_time;  // Of the consecutive requests without a definite reply.
   };
   struct PendingRequest {
     std::string server_name;
@@ -39,6 +46,7 @@ class PeerClient {
   };
 
   bool is_avoided(const std::string& name) const;
+  void record_failure(Peer& peer);
   void connect_peer(const std::string& name, Peer& peer);
   Result<void> handle_message(const std::string& name, proto::Message& message);
   void handle_close(const std::string& name);

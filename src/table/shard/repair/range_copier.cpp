@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 5s;
-// After this many failures at one key, a copy omits the history, whose files may be damaged on every source.
+// A copy omits the history after this many consecutive transfers of one key have found it unreadable.
 constexpr int kMaxFailureCount = 4;
 // The rate limit lets this much unused time be made up for.
 constexpr Duration kBurstDuration = 20ms;
@@ -81,7 +81,7 @@ void RangeCopier::advance_jobs() {
   if (is_paused_ || !writer_) return;
   if (!writer_->has_missing_ranges()) {
     jobs_.clear();
-    failure_counts_.clear();
+    history_failures_.clear();
     return remove_staged_files();
   }
   may_have_staged_files_ = true;
@@ -148,15 +148,24 @@ void RangeCopier::start_step(Job& job) {
   std::shared_ptr(job.transfer)->start_step();
 }
 
+// Counts the failure of the transfer of `job`, and returns whether no source can supply the history.
+bool RangeCopier::count_failure(const Job& job) {
+  if (!job.transfer->has_found_unreadable_history()) {
+    history_failures_.erase(job.remaining.begin);
+    return false;
+  }
+  const Instant now = loop_.get_time();
+  HistoryFailures& failures = history_failures_.try_emplace(job.remaining.begin, now).first->second;
+  return ++failures.count >= kMaxFailureCount && now - failures.start_time >= kHistoryTimeout;
+}
+
 void RangeCopier::handle_step_end(RangeTransfer& transfer, std::size_t bytes, std::uint32_t row_count) {
   const auto job = std::ranges::find(jobs_, &transfer, [](const Job& entry) { return entry.transfer.get(); });
   if (job == jobs_.end()) return;
   const Instant now = loop_.get_time();
   timer_->start(Duration::zero());
   // Redundancy of the newest rows comes first.
-  if (transfer.get_state() == RangeTransfer::State::failed &&
-      (transfer.get_failure().code == ErrorCode::overloaded ||
-       (transfer.has_base_version() && ++failure_counts_[job->remaining.begin] % kMaxFailureCount == 0))) {
+  if (transfer.get_state() == RangeTransfer::State::failed && count_failure(*job)) {
     LOG_WARNING("copying the rows from {} without history: {}", quote_key(job->remaining.begin),
                 transfer.get_failure().message);
     job->remaining =

@@ -43,11 +43,18 @@ class RangeCopier {
     Instant release_time = Instant::max();
   };
 
+  // Consecutive transfers that have found the history unreadable.
+  struct HistoryFailures {
+    Instant start_time;
+    int count = 0;
+  };
+
   void advance_jobs();
   void remove_staged_files();
   bool should_pause_steps() const;
   std::optional<Job> find_next_job();
   void start_step(Job& job);
+  bool count_failure(const Job& job);
   void handle_step_end(RangeTransfer& transfer, std::size_t bytes, std::uint32_t row_count);
 
   EventLoop& loop_;
@@ -61,8 +68,7 @@ class RangeCopier {
   bool may_have_staged_files_ = true;
   bool is_paused_ = false;
   std::vector<Job> jobs_;
-  // By first key: the transfers that have failed although a source offered the rows.
-  std::map<std::string, int> failure_counts_;
+  std::map<std::string, HistoryFailures> history_failures_;  // By first key.
   int shard_cursor_ = 0;
   Instant next_step_time_;
   Instant resume_time_;

@@ -34,6 +34,12 @@ void RangeTransfer::start_step() {
                             bind_weakly(this, &RangeTransfer::handle_local_page));
 }
 
+bool RangeTransfer::has_found_unreadable_history() const {
+  return history_ != History::none && phase_ != Phase::start &&
+         (failure_.code == ErrorCode::corruption ||
+          (failure_.code == ErrorCode::timeout && answered_kind_ != request_.kind()));
+}
+
 void RangeTransfer::keep_records(std::span<const LogRecordPtr> records) {
   if (phase_ != Phase::changes || (state_ != State::busy && next_key_version_ == base_version_)) return;
   for (const LogRecordPtr& record : records) later_record_bytes_ += record->get_bytes().size();
@@ -62,7 +68,7 @@ void RangeTransfer::request_version(std::size_t source_index) {
                               bind_weakly(this, &RangeTransfer::handle_version, source_index));
 }
 
-// Selects the first source that has all versions, or else the one with the most.
+// Selects the first source that has all versions, or else the one with the most, unless a silent one may have more.
 void RangeTransfer::handle_version(std::size_t source_index, Result<proto::CopyReply>& reply) {
   if (reply && (!offer_ || !reply->lacks_history() || reply->version() < offer_->version())) {
     offer_ = *reply;
@@ -72,6 +78,11 @@ void RangeTransfer::handle_version(std::size_t source_index, Result<proto::CopyR
     return request_version(source_index + 1);
   }
   if (!offer_) return fail_transfer(reply.error());
+  const auto may_return = [this](const std::string& name) { return context_.peers.may_return_soon(name); };
+  if (offer_->lacks_history() && history_ != History::none && std::ranges::any_of(sources_, may_return)) {
+    return fail_transfer(format_error(ErrorCode::unavailable, "no source that has replied holds the versions below {}",
+                                      offer_->version()));
+  }
   if (offer_->lacks_history()) count_probe("copy_without_history");
   range_.end = offer_->end();
   base_version_ = next_key_version_ =
@@ -245,6 +256,7 @@ void RangeTransfer::send_request(Request request, ReplyHandler handler) {
 }
 
 void RangeTransfer::dispatch_reply(ReplyHandler handler, Result<proto::CopyReply>& reply) {
+  if (reply) answered_kind_ = request_.kind();
   Result<void> result = reply ? check_base_version() : std::unexpected(reply.error());
   if (result) result = (this->*handler)(*reply);
   if (!result) fail_transfer(result.error());

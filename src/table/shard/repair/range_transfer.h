@@ -38,8 +38,9 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   State get_state() const { return state_; }
   // Requires: State::failed.
   const Error& get_failure() const { return failure_; }
-  // Whether a source has offered the rows.
-  bool has_base_version() const { return phase_ != Phase::start; }
+  // Whether the sources have offered versions that they could not read, because of damage or within the timeout of the
+  // first such request. A lost connection shows nothing. Requires: State::failed.
+  bool has_found_unreadable_history() const;
   // It shrinks to the prefix that the transfer covers.
   const KeyRange& get_range() const { return range_; }
   // Receives about one page. Requires: State::ready.
@@ -84,9 +85,10 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   Error failure_;
   Phase phase_ = Phase::start;
   std::vector<std::string> sources_;
-  proto::CopyRequest request_;               // The last one.
-  std::optional<proto::CopyReply> offer_;    // The best reply to the VERSION requests.
-  std::unique_ptr<PageDigests> local_page_;  // Null unless the range has outdated rows.
+  proto::CopyRequest request_;                             // The last one.
+  std::optional<proto::CopyRequest::Kind> answered_kind_;  // Of the last request that send_request had a reply to.
+  std::optional<proto::CopyReply> offer_;                  // The best reply to the VERSION requests.
+  std::unique_ptr<PageDigests> local_page_;                // Null unless the range has outdated rows.
   bool is_distrusted_ = false;
   Version base_version_ = 0;
   std::string next_key_;          // Of the current phase.

@@ -52,8 +52,10 @@ void RecordSaver::write_buffer() {
   }
 }
 
-std::vector<LogRecordPtr> load_saved_records(const RowStore& store, std::uint64_t next_index) {
-  const std::string bytes = store.read_saved_records(next_index).value_or("");
+Result<std::vector<LogRecordPtr>> load_saved_records(const RowStore& store, std::uint64_t next_index) {
+  const Result<std::string> content = store.read_saved_records(next_index);
+  if (!content && content.error().code != ErrorCode::corruption) return std::unexpected(content.error());
+  const std::string bytes = content.value_or("");
   std::vector<LogRecordPtr> records;
   for (ByteReader reader(bytes); !reader.is_at_end();) {
     Result<LogRecordPtr> record = LogRecord::parse(std::string(reader.read_string()));

@@ -34,6 +34,7 @@ class RecordSaver {
 
 // Returns consecutive records from `next_index` on that were saved with the present rows of `store`. The result is
 // empty if that record is absent or unreadable.
-std::vector<LogRecordPtr> load_saved_records(const RowStore& store, std::uint64_t next_index);
+// Damaged records count as absent, and any other failure is an error.
+Result<std::vector<LogRecordPtr>> load_saved_records(const RowStore& store, std::uint64_t next_index);
 
 }  // namespace tillerkv
