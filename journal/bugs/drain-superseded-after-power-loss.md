@@ -8,5 +8,4 @@
 - **Fix:** The command sends no request through a node that reaches no leader, and retries until `--timeout`. The checks that protect
   `--cancel` from a delayed `drain` are unchanged.
 - **Test:** `test_drain_takes_no_admin_sequence_from_node_without_leader`. The reproduction passed in 2 of 2 runs.
-- **Limit:** By reading, the error remains possible if a node reaches a leader while its topology lacks two requests for the server, and
-  that attempt also gets no decision. This was not reproduced. The command can be repeated.
+- **Limit:** The error remained possible through a node with an old topology; see [old-topology-supersedes-request.md](old-topology-supersedes-request.md).

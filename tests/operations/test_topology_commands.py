@@ -12,6 +12,8 @@ from monitoring_support import get_metrics, wait_for_readiness
 from process_support import TIMEOUT_SECONDS
 from test_health import get_table_status, run_command, run_extra_table, write_row
 
+FRAME_HEADER_BYTES = 4
+
 
 def connect_socket(address):
     host, port = address.split(":")
@@ -19,8 +21,11 @@ def connect_socket(address):
 
 
 @contextlib.contextmanager
-def record_connections(address, should_drop_reply=lambda: False):
-    """Yields the address of a proxy for `address`, and the bytes that each of its clients has sent."""
+def record_connections(address, should_drop_reply=lambda: False, first_reply=None):
+    """Yields the address of a proxy for `address`, and the bytes that each of its clients has sent.
+
+    The first client receives `first_reply` instead of the server's bytes, if it is given.
+    """
     requests = []
 
     def forward_connection(client):
@@ -29,6 +34,11 @@ def record_connections(address, should_drop_reply=lambda: False):
             while data := (source := select.select([client, server], [], [])[0][0]).recv(65536):
                 if source is client:
                     requests[-1] += data
+                elif first_reply and len(requests) == 1:
+                    client.sendall(first_reply)
+                    while client.recv(65536):
+                        pass
+                    return
                 elif should_drop_reply():
                     return
                 (server if source is client else client).sendall(data)
@@ -44,6 +54,17 @@ def record_connections(address, should_drop_reply=lambda: False):
         yield f"127.0.0.1:{listener.getsockname()[1]}", requests
         listener.shutdown(socket.SHUT_RDWR)
         thread.join()
+
+
+def is_status_complete(stream):
+    """Returns whether `stream`, which follows a preamble of 8 bytes, has a whole frame that lists table-3."""
+    offset = 8
+    while offset + FRAME_HEADER_BYTES <= len(stream):
+        end = offset + FRAME_HEADER_BYTES + int.from_bytes(stream[offset : offset + 4], "little")
+        if end <= len(stream) and b"table-3" in stream[offset:end]:
+            return True
+        offset = end
+    return False
 
 
 def test_delayed_copy_of_drain_is_refused_after_its_cancellation(start_cluster):
@@ -98,6 +119,32 @@ def test_drain_takes_no_admin_sequence_from_node_without_leader(start_cluster):
         result = run_command(cluster, "drain", "table-0", "--addresses", address, "--timeout", 1)
     assert "no_leader" in result.stderr
     assert not any(b"table-0" in request for request in requests)
+
+
+def test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology(start_cluster):
+    cluster = start_cluster("--tables", 4)
+    leader_address = cluster.wait_until_healthy()["leader"]["address"]
+    with record_connections(leader_address) as (address, requests):
+        assert run_command(cluster, "drain", "table-0", "--cancel", "--addresses", address).returncode == 0
+    with connect_socket(leader_address) as connection:
+        connection.sendall(requests[0][:8])
+        old_status = connection.recv(8)
+        connection.sendall(requests[0][8:])
+        while not is_status_complete(old_status):
+            old_status += connection.recv(65536)
+    for _ in range(3):
+        assert run_command(cluster, "drain", "table-0", "--cancel").returncode == 0
+    dropped_requests = []
+
+    def drop_first_reply_to_drain():
+        if dropped_requests or b"table-0" not in requests[-1]:
+            return False
+        dropped_requests.append(requests[-1])
+        return True
+
+    with record_connections(leader_address, drop_first_reply_to_drain, old_status) as (address, requests):
+        result = run_command(cluster, "drain", "table-0", "--no-wait", "--addresses", address, "--timeout", 60)
+    assert dropped_requests and result.returncode == 0, result.stderr
 
 
 def test_replace_log_returns_through_slow_link(start_cluster):

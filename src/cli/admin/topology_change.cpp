@@ -1,5 +1,7 @@
 #include "cli/admin/topology_change.h"
 
+#include <limits>
+
 #include "cli/admin/query_set.h"
 #include "protocol/conversions.h"
 #include "protocol/topology.h"
@@ -10,20 +12,66 @@ namespace {
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kAttemptTimeout = 2s;
 
-// Returns the index of a committed record at which the request has taken effect. `unresolved_sequence` is the last
-// admin_sequence under which it may have done so without a reply, or 0. Fails with `aborted` if another request has
-// followed that one, because a repetition could undo it.
+// What the earlier attempts of one request have learned.
+struct Attempts {
+  // Every request that was accepted before this one began is in the log through this index. 0 until that is known.
+  std::uint64_t start_index = 0;
+  // The last admin_sequence under which the request may have taken effect without a reply, or 0.
+  std::uint64_t unresolved_sequence = 0;
+};
+
+Result<proto::CommitReply> send_admin_request(const std::string& cluster_id, const std::string& address,
+                                              proto::AdminRequest admin, std::uint64_t sequence) {
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  request.set_id(1);
+  request.set_kind(proto::CommitRequest::ADMIN);
+  request.set_timeout_ms(to_milliseconds(kAttemptTimeout));
+  admin.set_admin_sequence(sequence);
+  *request.mutable_admin() = std::move(admin);
+  const auto reply =
+      run_query(cluster_id, {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
+  RETURN_IF_ERROR(reply);
+  return reply->message.commit_reply();
+}
+
+// Returns the leader's commit index, from its refusal of a request whose admin_sequence follows no other.
+Result<std::uint64_t> query_commit_index(const std::string& cluster_id, const std::string& address) {
+  proto::AdminRequest admin;
+  admin.set_resize_log(0);
+  const auto reply = send_admin_request(cluster_id, address, admin, std::numeric_limits<std::uint64_t>::max());
+  RETURN_IF_ERROR(reply);
+  const Error error = decode_error(reply->error());
+  if (error.code != ErrorCode::conflict) return std::unexpected(error);
+  return reply->known_point().index();
+}
+
+// Returns the index of a committed record at which the request has taken effect. Fails with `aborted` if another
+// request has followed an unresolved attempt, because a repetition could undo it.
 Result<std::uint64_t> send_request(const std::string& address, const proto::AdminRequest& admin,
-                                   const std::string& server_name, std::uint64_t& unresolved_sequence) {
+                                   const std::string& server_name, Attempts& attempts) {
   proto::Message message;
   message.mutable_node_status_request();
   const auto status = run_query("", {address, Service::admin, message, proto::Message::kNodeStatus}, kAttemptTimeout);
   RETURN_IF_ERROR(status);
   const proto::NodeStatus& node = status->message.node_status();
-  // Until the first election after a power loss, the topology can lack committed increments of admin_sequence.
   // After a fork, the node answers the request with wrong_cluster and the cause.
   if (node.leader_address().empty() && node.fork_reason().empty()) {
     return make_error(ErrorCode::no_leader, "node {} reaches no leader", address);
+  }
+  const std::string& cluster_id = status->peer.cluster_id();
+  // With an older topology, earlier requests would later pass for ones that have superseded this one. Release 0.3.0
+  // reports no topology_commit_index.
+  if (node.topology_commit_index() != 0) {
+    if (attempts.start_index == 0) {
+      const Result<std::uint64_t> index = query_commit_index(cluster_id, address);
+      RETURN_IF_ERROR(index);
+      attempts.start_index = *index;
+    }
+    if (node.topology_commit_index() < attempts.start_index) {
+      return make_error(ErrorCode::unavailable, "node {} knows the topology at log index {}, expected at least {}",
+                        address, node.topology_commit_index(), attempts.start_index);
+    }
   }
   const proto::Server* server = find_server(
       node.topology(), admin.has_maintenance() ? find_first_named_server(node.topology(), server_name) : server_name);
@@ -32,34 +80,26 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
                                   : has_sequence ? node.topology().admin_sequence()
                                                  : 0) +
                                  1;
-  if (unresolved_sequence != 0 && sequence > unresolved_sequence + 1) {
+  if (attempts.unresolved_sequence != 0 && sequence > attempts.unresolved_sequence + 1) {
     return make_error(ErrorCode::aborted, "a later request for {} has superseded this one", server_name);
   }
-  proto::CommitRequest& request = *message.mutable_commit_request();
-  request.set_id(1);
-  request.set_kind(proto::CommitRequest::ADMIN);
-  request.set_timeout_ms(to_milliseconds(kAttemptTimeout));
-  *request.mutable_admin() = admin;
-  request.mutable_admin()->set_admin_sequence(sequence);
-  const auto reply = run_query(status->peer.cluster_id(),
-                               {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
-  if (!reply || decode_error(reply->message.commit_reply().error()).code != ErrorCode::conflict) {
-    unresolved_sequence = std::max(unresolved_sequence, has_sequence ? sequence : 0);
+  const Result<proto::CommitReply> reply = send_admin_request(cluster_id, address, admin, sequence);
+  if (!reply || decode_error(reply->error()).code != ErrorCode::conflict) {
+    attempts.unresolved_sequence = std::max(attempts.unresolved_sequence, has_sequence ? sequence : 0);
   }
   RETURN_IF_ERROR(reply);
-  const proto::CommitReply& result = reply->message.commit_reply();
-  if (result.has_error()) return std::unexpected(decode_error(result.error()));
-  return result.known_point().index();
+  if (reply->has_error()) return std::unexpected(decode_error(reply->error()));
+  return reply->known_point().index();
 }
 
 Result<std::uint64_t> submit_request(const ChangeArguments& arguments, const proto::AdminRequest& admin,
                                      const std::string& server_name) {
   const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
-  std::uint64_t unresolved_sequence = 0;
+  Attempts attempts;
   std::size_t refusal_count = 0;  // Of consecutive nodes, each of which may have outlived its cluster.
   for (std::size_t attempt = 0;; ++attempt) {
     const std::string& address = arguments.node_addresses[attempt % arguments.node_addresses.size()];
-    Result<std::uint64_t> index = send_request(address, admin, server_name, unresolved_sequence);
+    Result<std::uint64_t> index = send_request(address, admin, server_name, attempts);
     if (index) return index;
     const ErrorCode code = index.error().code;
     refusal_count = code == ErrorCode::wrong_cluster ? refusal_count + 1 : 0;

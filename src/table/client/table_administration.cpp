@@ -107,6 +107,7 @@ void TableAdministration::describe_servers(StoreStatus& status, proto::NodeStatu
     status.election_failure_reason = "this node reaches no quorum of the log replicas";
   describe_identity(status, details);
   *details.mutable_topology() = *topology;
+  details.set_topology_commit_index(discovery_.get_commit_point().index);
   *details.mutable_servers() = topology->servers();
   for (proto::Server& server : *details.mutable_servers()) server.set_address(discovery_.find_address(server.name()));
 }
