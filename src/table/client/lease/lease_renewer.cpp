@@ -75,14 +75,18 @@ void LeaseRenewer::send_heartbeat(const std::string& name, const ReplicaProgress
   replica->link->send_message(message);
 }
 
+// Any reply counts: a heartbeat can wait behind a whole window of appends.
+void LeaseRenewer::update_contact() {
+  contact_tick_ = std::max(contact_tick_, membership_.find_quorum_value([](const ReplicaProgress& progress) {
+    return progress.is_voter() ? progress.reply_tick : 0;
+  }));
+}
+
 bool LeaseRenewer::update_confirmation() {
   const std::uint64_t answered_round = membership_.find_quorum_value(
       [](const ReplicaProgress& progress) { return progress.is_voter() ? progress.acknowledged_round : 0; });
   answered_round_ = std::max(answered_round_, answered_round);
-  // Any reply counts: a heartbeat can wait behind a whole window of appends.
-  contact_tick_ = std::max(contact_tick_, membership_.find_quorum_value([](const ReplicaProgress& progress) {
-    return progress.is_voter() ? progress.reply_tick : 0;
-  }));
+  update_contact();
   const std::uint64_t confirmed_round = membership_.find_quorum_value(
       [](const ReplicaProgress& progress) { return progress.is_counted() ? progress.acknowledged_round : 0; });
   CHECK_LE(confirmed_round, started_round_);

@@ -32,6 +32,8 @@ class LeaseRenewer {
   void start_requested_round();
   // Call it after each reply. Returns whether the confirmed round has advanced.
   bool update_confirmation();
+  // Call it after a change of a reply_tick.
+  void update_contact();
   std::uint64_t get_confirmed_round() const { return confirmed_round_; }
 
   Duration get_tick_interval() const;

@@ -212,6 +212,7 @@ void LogReplicator::request_fetch(const std::string& name, ReplicaProgress& prog
   message.mutable_fetch_request()->set_request_id(progress.fetch_id);
   message.mutable_fetch_request()->set_first_index(progress.sent_index + 1);
   const std::string& source_name = *sources[loop_.draw_random() % sources.size()];
+  progress.fetch_source_name = source_name;
   // Beyond this index, the source may hold records that are not in this log.
   progress.fetch_last_index = membership_.get_replicas().at(source_name).get_held_index();
   discovery_.send_message(source_name, message);
@@ -255,8 +256,25 @@ void LogReplicator::skip_relayed_records(ReplicaProgress& progress) const {
   }
 }
 
+// The replica's replies wait behind a large fetched record, so the arrival of its bytes counts as a reply.
+void LogReplicator::record_transfers(const std::string& name, ReplicaProgress& progress) {
+  const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);
+  if (!replica) return;
+  const Instant now = loop_.get_time();
+  const std::size_t queued_bytes = replica->link->get_queued_bytes();
+  if (queued_bytes < std::exchange(progress.queued_bytes, queued_bytes)) progress.transfer_time = now;
+  if (!replica->link->take_transfer_progress()) return;
+  progress.transfer_time = progress.reply_time = now;
+  progress.reply_tick = renewer_.get_tick_count();
+  for (auto& [other_name, other] : membership_.get_replicas()) {
+    if (other.fetch_source_name == name) other.fetch_time = now;
+  }
+}
+
 void LogReplicator::handle_tick() {
   const Instant now = loop_.get_time();
+  for (auto& [name, progress] : membership_.get_replicas()) record_transfers(name, progress);
+  renewer_.update_contact();
   for (auto& [name, progress] : membership_.get_replicas()) {
     if (now - progress.fetch_time > kFetchTimeout) progress.fetch_id = 0;
     progress.resize_window(options_, now);

@@ -51,6 +51,7 @@ class LogReplicator {
   Members list_relay_members() const;
   const Member* select_source(const Members& members);
   void send_positions();
+  void record_transfers(const std::string& name, ReplicaProgress& progress);
   void update_catch_up(const std::string& name, ReplicaProgress& progress);
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.

@@ -164,16 +164,20 @@ bool LogWriter::is_epoch_start_overdue() const {
   const bool has_source = std::ranges::any_of(membership_.get_replicas(), [this](const auto& entry) {
     return entry.second.is_matched && entry.second.get_held_index() + 1 >= log_.get_epoch_start().index;
   });
-  return loop_.get_time() - recovery_progress_time_ > (has_source ? disk_timeout_ : options_.lease_duration);
+  Instant progress_time = recovery_progress_time_;
+  for (const auto& [name, progress] : membership_.get_replicas()) {
+    if (has_source) progress_time = std::max(progress_time, progress.transfer_time);
+  }
+  return loop_.get_time() - progress_time > (has_source ? disk_timeout_ : options_.lease_duration);
 }
 
 void LogWriter::handle_tick() {
   tick_timer_->start(renewer_.get_tick_interval());
+  replicator_.handle_tick();
   if (!renewer_.count_tick()) {
     return report_failure("no verified quorum of log replicas answered for two lease durations");
   }
   if (is_epoch_start_overdue()) return report_failure("epoch_start did not reach a quorum of log replicas");
-  replicator_.handle_tick();
   pacer_.record_tick(renewer_.get_tick_interval());
   renewer_.start_periodic_round();
   schedule_flush();

@@ -67,6 +67,9 @@ struct ReplicaProgress {
   ReplicaClock clock;
   Instant reply_time;
   std::uint64_t reply_tick = 0;  // The writer's tick count at reply_time.
+  // When a part of a long message last arrived from the replica, or left the queue of its connection.
+  Instant transfer_time;
+  std::size_t queued_bytes = 0;  // On its connection, at the last tick.
   std::optional<Error> disk_error;
 
   // The newest topology binds the newest ID of the replica's disk.
@@ -82,7 +85,8 @@ struct ReplicaProgress {
   // 0 if no fetch is outstanding.
   std::uint64_t fetch_id = 0;
   std::uint64_t fetch_last_index = 0;
-  Instant fetch_time;
+  std::string fetch_source_name;
+  Instant fetch_time;  // Of the request, or of the source's last progress.
 };
 
 }  // namespace tillerkv
