@@ -177,7 +177,7 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   // A new incarnation makes every older copy of the directory differ from the marker. A marker that is about to
   // differ from a good disk is erased first, so that a crash here does not look like an old disk.
   state.set_incarnation(identity.incarnation);
-  if (log.is_verified || is_provisional) RETURN_IF_ERROR(log.marker.write_content({}));
+  if ((has_marker && !is_behind_marker) || is_provisional) RETURN_IF_ERROR(log.marker.write_content({}));
   RETURN_IF_ERROR(log.storage->save_state(state.SerializeAsString()));
   RETURN_IF_ERROR(
       log.marker.write_content({log.is_verified ? identity.incarnation : 0, log.storage->get_write_count()}));

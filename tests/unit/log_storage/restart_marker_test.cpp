@@ -29,5 +29,31 @@ TEST(RestartMarkerTest, VerifiesReplicaOnlyInTheBootThatWroteIt) {
   EXPECT_FALSE(log.state.has_lost_state());
 }
 
+// The state of an early release has no directory_id, so its first start is unverified although the marker matches.
+TEST(RestartMarkerTest, InterruptedUnverifiedStartMarksNoDiskAsOld) {
+  bool is_complete = false;
+  for (int operation_count = 0; !is_complete; ++operation_count) {
+    SimulatedScheduler scheduler;
+    SimulatedFileSystem disk(scheduler);
+    Identity identity{"cluster", "a", "a:1", 1};
+    LogOptions options{.storage = {.directory = "/log"}, .marker_directory = "/durable"};
+    {
+      RecoveredLog log = recover_log(disk, identity, options).value();
+      log.state.set_has_lost_state(false);
+      ASSERT_TRUE(log.storage->save_state(log.state.SerializeAsString()));
+      ASSERT_TRUE(log.marker.write_content({identity.incarnation, log.storage->get_write_count()}));
+    }
+    options.directory_id = "first";
+    disk.get_faults().operations_until_power_cut = operation_count;
+    ++identity.incarnation;
+    is_complete = recover_log(disk, identity, options).has_value();
+    // As after a killed process, every write persists.
+    disk.lose_power(PowerLossMode::keep_all);
+    disk.get_faults().operations_until_power_cut.reset();
+    ++identity.incarnation;
+    EXPECT_FALSE(recover_log(disk, identity, options).value().state.has_lost_state()) << operation_count;
+  }
+}
+
 }  // namespace
 }  // namespace tillerkv
