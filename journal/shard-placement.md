@@ -147,7 +147,7 @@ filtered separately. Routing each mutation once per record is not built, and wou
 Older records are discarded once two connected replicas of every shard have flushed them. While a shard has fewer, the log grows without limit.
 Even with a small retention, up to 4 GiB or 1,048,576 records are kept for any other server that still needs them.
 
-A full or failing log disk suspends its retention for an hour, is trimmed, and then accepts writes again. While most log disks are full, no election succeeds, so every node
+A full log disk gives up its oldest segment for each one that it needs. While most log disks are full, no election succeeds, so every node
 trims the records that all servers with shards have flushed. While full log disks prevent commits, the log is not kept for a
 server that has been disconnected for `--dead-server-timeout`, and that leader does not keep it again while a server is dead. If a shard then lacks two connected replicas, grow the log disks.
 

@@ -28,7 +28,7 @@ this fix, left the last second of commits unprotected.
 once in 100 ms and in the duration of 20 syncs. Steady commits cause none. A delay of 10 ms exceeded the latency limit of `LogRelayTest`.
 The effect on real disks was not measured.
 
-## No fix is possible for the rest
+## The last commits prove no fork
 
 The copies may lack only the member's last commits: those that were in flight when it crashed, or that it had not yet saved as
 committed, which takes 50 to 100 ms on a fast disk.
@@ -37,11 +37,11 @@ In both runs below, all three disks are copied at time T, c then stores record r
 | Run | a and b | What recovers and commits | Test |
 | --- | --- | --- | --- |
 | 1 | Receive nothing after T, so r is uncommitted | a, b and the copy of c | `UncommittedRecordOfReturningOriginalStopsNoService` |
-| 2 | Store r, which is acknowledged | The three copies | `KnownIssueMemberThatSavedNoLaterCommitProvesNoFork`, the expected failure |
+| 2 | Store r, which is acknowledged | The three copies | `MemberThatSavedNoLaterCommitReportsForkAndKeepsCommit` |
 
 The original of c then takes the place of its copy. The disks of a and b in run 1 equal their copies in run 2, so every running process has
-the same state and messages in both. Run 1 has only a power loss and one old disk, for which the guarantees promise service and the repair of c.
-So c replaces r in both runs.
+the same state and messages in both. Run 1 has only a power loss and one old disk, for which the guarantees promise service.
+So the cluster continues in both runs, and c [keeps r and reports it](fork-overwrites-last-commits.md).
 
 An acknowledgement that waits until a quorum has saved the commit point changes neither run, since that quorum can be a and b. It would
 make their originals report the fork, at the cost of a second sync for every commit. Waiting for c too would stop commits whenever one

@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/fork_detection.h"
 
 namespace tillerkv {
 namespace {
@@ -53,6 +54,46 @@ bool ClusterContext::record_fork(const std::string& reason) {
   count_probe("fork_recorded");
   LOG_ERROR("service has stopped: {}", reason);
   return true;
+}
+
+std::string ClusterContext::get_divergence_reason() const {
+  const std::lock_guard lock(mutex_);
+  return divergence_reason_;
+}
+
+void ClusterContext::record_divergence(const std::string& reason) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (has_diverged_) return;
+    divergence_reason_ = reason;
+    has_diverged_ = true;
+  }
+  count_probe("divergence_recorded");
+  LOG_ERROR("this table server has stopped: {}", reason);
+}
+
+void ClusterContext::set_undecided_records(const UndecidedRecords& records) {
+  const std::lock_guard lock(mutex_);
+  undecided_records_ = records;
+}
+
+// A recovery election adopts the longest log of its voters. If all members have voted and it lacks records of this
+// one, an older copy of this disk has voted, and the other voters may have been old copies too.
+bool ClusterContext::detect_divergence(const proto::Topology& topology) {
+  std::unique_lock lock(mutex_);
+  const UndecidedRecords records = undecided_records_;
+  lock.unlock();
+  for (const proto::CommitPoint& point : topology.recovery_points()) {
+    if (point.index() <= records.commit_index || point.index() > records.last_index ||
+        point.epoch() <= records.last_epoch || point.epoch() - records.last_epoch >= kAbsentMemberEpochGap) {
+      continue;
+    }
+    record_divergence(fmt::format(
+        "the history may have forked: the cluster has recovered from an older copy of this disk, without log records "
+        "{} to {}, which may hold acknowledged commits; see \"Forked history\" in docs/operations.md",
+        point.index(), records.last_index));
+  }
+  return has_diverged();
 }
 
 std::vector<std::string> ClusterContext::get_log_addresses() const {

@@ -11,6 +11,17 @@
 
 namespace tillerkv {
 
+namespace proto {
+class Topology;
+}
+
+// The records of a log member that it does not know to be committed.
+struct UndecidedRecords {
+  std::uint64_t commit_index = 0;
+  std::uint64_t last_index = 0;
+  std::uint64_t last_epoch = 0;
+};
+
 // What all loops and channels of one process know about their cluster. Thread-safe.
 class ClusterContext {
  public:
@@ -38,6 +49,16 @@ class ClusterContext {
   // Returns false if a fork was recorded before.
   bool record_fork(const std::string& reason);
 
+  // Whether the cluster's history lacks records of this table server that may have been acknowledged. It then takes no
+  // further record, into its log or its rows. Unlike a fork, that stops no other process.
+  bool has_diverged() const { return has_diverged_.load(std::memory_order_acquire); }
+  // Empty unless has_diverged().
+  std::string get_divergence_reason() const;
+  void record_divergence(const std::string& reason);
+  void set_undecided_records(const UndecidedRecords& records);
+  // Compares those records with the recoveries in `topology`. Returns has_diverged().
+  bool detect_divergence(const proto::Topology& topology);
+
   // The addresses of the log members, which each channel passes to its peer.
   std::vector<std::string> get_log_addresses() const;
   void set_log_addresses(std::vector<std::string> addresses);
@@ -58,8 +79,11 @@ class ClusterContext {
   std::atomic<std::uint64_t> instance_id_ = 0;
   std::atomic<bool> is_superseded_ = false;
   std::atomic<bool> has_fork_ = false;
+  std::atomic<bool> has_diverged_ = false;
   mutable std::mutex mutex_;
   std::string fork_reason_;
+  std::string divergence_reason_;
+  UndecidedRecords undecided_records_;
   std::uint64_t topology_index_ = 0;
   std::vector<std::string> log_addresses_;
   std::vector<std::string> received_log_addresses_;

@@ -45,6 +45,9 @@ void add_log_problems(const ClusterState& state, const TableState& table, const 
   if (!table.log) return output.add_query_failure(table.log.error());
   const proto::LogStatus& log = *table.log;
   if (!log.fork_reason().empty()) output.add_problem(ProblemKind::failing, "has stopped its service after a fork");
+  if (!log.divergence_reason().empty()) {
+    return output.add_problem(ProblemKind::failing, "has stopped: " + log.divergence_reason());
+  }
   if (log.has_disk_error()) {
     output.add_problem(ProblemKind::failing, "cannot write its log: " + describe_error(log.disk_error()));
   }
@@ -103,6 +106,12 @@ void add_table_problems(const ClusterState& state, const TableState& table, cons
   if (table.log && contains_name(state.topology.retired_names(), output.server)) return;
   add_log_problems(state, table, output);
   if (!table.log) return;
+  if (table.log->damaged_index() != 0) {
+    output.add_problem(ProblemKind::failing,
+                       fmt::format("has a damaged log segment at index {}, which it repairs once another log replica "
+                                   "returns those records",
+                                   table.log->damaged_index()));
+  }
   if (!table.duplicate_addresses.empty()) {
     output.add_problem(ProblemKind::duplicate,
                        fmt::format("runs more than once, at {} and {}: stop all but the first", table.address,
@@ -123,7 +132,7 @@ std::string format_trust_command(const ClusterState& state) {
   std::vector<std::string> unverified_names;
   for (const std::string& name : state.topology.log_members()) {
     const TableState& table = state.tables.at(name);
-    if (!table.log || table.log->has_disk_error()) continue;
+    if (!table.log || table.log->has_disk_error() || !table.log->divergence_reason().empty()) continue;
     if (!table.log->is_verified() || (table.log->is_trusted() && !table.is_disk_bound)) {
       unverified_names.push_back(name);
     } else if (table.is_disk_bound) {

@@ -98,7 +98,10 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   }
 
   // Records of another cluster instance or of the other side of a fork must not reach the rows.
-  bool can_follow() const { return directory_.get_topology() && !directory_.get_identity().context->has_fork(); }
+  bool can_follow() const {
+    const ClusterContext& context = *directory_.get_identity().context;
+    return directory_.get_topology() && !context.has_fork() && !context.has_diverged();
+  }
   bool is_record_awaited() const { return lowest_hint_.index >= next_index_; }
   bool is_source_local() const { return source_name_ == options_.server_name; }
 
@@ -172,7 +175,11 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   int score_source(const Replica& replica, bool allows_gap) const {
     if (!replica.has_notice || replica.notice.last_index() == 0) return 0;
     if (has_trimmed(replica)) {
-      if (replica.notice.base_index() >= next_index_) return allows_gap ? kGapScore : 0;
+      if (replica.notice.base_index() >= next_index_) {
+        // A stream after a gap skips the source's unreadable record and all before it.
+        const bool is_intact = replica.notice.unreadable_index() <= replica.notice.base_index();
+        return !allows_gap ? 0 : is_intact ? kGapScore : 1;
+      }
       // The records before its unreadable one may be intact, and the only copies.
       return 1;
     }

@@ -15,10 +15,6 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 1s;
 
-const proto::Presence& get_presence(const ReplicaDiscovery::Replica& replica) {
-  return replica.has_notice ? replica.notice.presence() : proto::Presence::default_instance();
-}
-
 }  // namespace
 
 ReplicaDiscovery::ReplicaDiscovery(EventLoop& loop, Identity identity, bool is_node,
@@ -32,6 +28,13 @@ ReplicaDiscovery::ReplicaDiscovery(EventLoop& loop, Identity identity, bool is_n
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   for (const std::string& address : seed_addresses) add_replica(address, /*is_only_seed=*/true);
   tick_timer_->start(kTickInterval);
+}
+
+// A server that has joined no cluster lists all of its subscribers, which may be waiting for `init` of another one.
+const proto::Presence& ReplicaDiscovery::get_presence(const Replica& replica) const {
+  const bool is_valid =
+      replica.has_notice && replica.link->is_open() && (!topology_ || replica.link->get_peer().instance_id() != 0);
+  return is_valid ? replica.notice.presence() : proto::Presence::default_instance();
 }
 
 void ReplicaDiscovery::handle_tick() {
@@ -139,11 +142,31 @@ Result<void> ReplicaDiscovery::handle_notice(Replica& replica, proto::LogNotice&
   }
   if (topology) replica.topology = topology;
   replica.notice = std::move(notice);
-  replica.has_notice = topology ? identity_.context->bind_instance(
-                                      std::max(get_instance_id(*topology), replica.link->get_peer().instance_id()))
+  replica.has_notice = topology ? may_join_cluster(replica, *topology) &&
+                                      identity_.context->bind_instance(
+                                          std::max(get_instance_id(*topology), replica.link->get_peer().instance_id()))
                                 : !may_belong_to_other_instance(replica);
   if (replica.has_notice) adopt_notice(replica, topology);
   return {};
+}
+
+// Another cluster with a copied cluster ID may know this process's address, and introduce its log members. A process
+// without an instance therefore joins only the cluster that its own seeds identify: the one for which a seed answers,
+// or else one that has had table servers at all of them, and at this table server's name.
+bool ReplicaDiscovery::may_join_cluster(const Replica& replica, const proto::Topology& topology) const {
+  if (identity_.context->get_instance_id() != 0) return true;
+  bool has_answer = false;
+  for (const std::string& address : seed_addresses_) {
+    const auto seed = replicas_.find(address);
+    if (seed == replicas_.end() || !seed->second.link->is_open()) continue;
+    const std::uint64_t instance_id = seed->second.link->get_peer().instance_id();
+    if (&seed->second == &replica) return true;
+    if (instance_id == 0) continue;
+    if (are_instances_compatible(instance_id, get_instance_id(topology))) return true;
+    has_answer = true;
+  }
+  return !has_answer && (is_node_ || find_server(topology, identity_.name)) &&
+         std::ranges::all_of(seed_addresses_, std::bind_front(is_table_address, std::cref(topology)));
 }
 
 bool ReplicaDiscovery::may_belong_to_other_instance(const Replica& replica) const {
@@ -164,6 +187,7 @@ void ReplicaDiscovery::adopt_notice(Replica& replica, const TopologyPtr& topolog
     reached_seed_addresses_.insert(address);
   }
   reported_seed_addresses_.insert(notice.history().seed_addresses().begin(), notice.history().seed_addresses().end());
+  if (topology) context.detect_divergence(*topology);
   if (topology && topology_) {
     if (const std::string reason = compare_recovery_points(*topology, *topology_); !reason.empty()) record_fork(reason);
   }
@@ -324,6 +348,14 @@ std::uint64_t ReplicaDiscovery::get_highest_base_index() const {
   std::uint64_t index = 0;
   for (const auto& [address, replica] : replicas_) {
     if (replica.has_notice) index = std::max(index, replica.notice.base_index());
+  }
+  return index;
+}
+
+std::uint64_t ReplicaDiscovery::get_highest_trim_index() const {
+  std::uint64_t index = get_highest_base_index();
+  for (const auto& [address, replica] : replicas_) {
+    if (replica.has_notice) index = std::max(index, replica.notice.trim_index());
   }
   return index;
 }

@@ -58,6 +58,8 @@ class ReplicaDiscovery {
   std::string resolve_address(const proto::Server& server) const;
   // The highest index through which a connected log replica has discarded records.
   std::uint64_t get_highest_base_index() const;
+  // The same for the records that one has discarded or may discard.
+  std::uint64_t get_highest_trim_index() const;
   // The table servers, in the topology or not, that are connected to some log replica. Sorted by name.
   std::vector<proto::Server> get_present_servers() const;
   // The connected table servers that do not count: another process has the name, or another disk is bound to it.
@@ -87,12 +89,14 @@ class ReplicaDiscovery {
 
  private:
   void add_replica(const std::string& address, bool is_only_seed = false);
+  const proto::Presence& get_presence(const Replica& replica) const;
   void handle_tick();
   void connect_own_subscribers();
   bool is_refused_by_log_quorum() const;
   void update_seed_links();
   Result<void> handle_notice(Replica& replica, proto::LogNotice& notice);
   void adopt_notice(Replica& replica, const TopologyPtr& topology);
+  bool may_join_cluster(const Replica& replica, const proto::Topology& topology) const;
   bool may_belong_to_other_instance(const Replica& replica) const;
   void select_replicas();
   // Returns a higher rank for a process that the topology identifies more exactly.

@@ -22,6 +22,7 @@ LogDisk::LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storag
       reader_loop_(host.create_loop("log-read")),
       background_loop_(host.create_loop("log-prepare")),
       storage_(std::move(storage)),
+      trimmed_index_(saved_state.base().point().index()),
       marker_(std::move(marker)),
       incarnation_(incarnation),
       is_marker_enabled_(is_verified),
@@ -60,6 +61,27 @@ void LogDisk::read_records(std::uint64_t first_index, std::size_t max_bytes, Rea
     loop_.post([records = storage_->read_records(first_index, max_bytes), callback = std::move(callback)]() mutable {
       callback(std::move(records));
     });
+  });
+}
+
+void LogDisk::verify_records(std::uint64_t first_index, std::size_t max_bytes,
+                             std::move_only_function<void(const LogStorage::Verification&)> callback) {
+  reader_loop_.post([this, first_index, max_bytes, callback = std::move(callback)]() mutable {
+    loop_.post(std::bind_front(std::move(callback), storage_->verify_records(first_index, max_bytes)));
+  });
+}
+
+void LogDisk::close_segment(std::uint64_t index, ResultCallback callback) {
+  writer_loop_.post([this, index, callback = std::move(callback)]() mutable {
+    loop_.post(std::bind_front(std::move(callback), storage_->close_segment(index)));
+  });
+}
+
+void LogDisk::rewrite_segment(const IndexRange& range, std::vector<LogRecordPtr> records, ResultCallback callback) {
+  writer_loop_.post([this, range, records = std::move(records), callback = std::move(callback)]() mutable {
+    Result<void> result = execute_trim();
+    if (result) result = storage_->rewrite_segment(range, records, saved_state_.base().point().index());
+    loop_.post(std::bind_front(std::move(callback), std::move(result)));
   });
 }
 
@@ -104,6 +126,11 @@ void LogDisk::handle_progress(std::size_t completed_count, std::optional<Error> 
   }
 }
 
+void LogDisk::report_space_shortage(const Result<void>& result, std::uint64_t base_index) {
+  if (result || result.error().code != ErrorCode::out_of_space) return;
+  loop_.post([this, base_index] { full_base_index_ = std::max(full_base_index_.value_or(0), base_index); });
+}
+
 void LogDisk::execute_operations() {
   Result<void> result = execute_trim();
   while (result && !operations_.empty()) {
@@ -115,6 +142,7 @@ void LogDisk::execute_operations() {
     operations_.erase(operations_.begin(), operations_.begin() + static_cast<std::ptrdiff_t>(*count));
     unreported_count_ += *count;
   }
+  report_space_shortage(result, trimmed_index_);
   const Result<void> marked =
       is_marker_enabled_ ? marker_.write_content({incarnation_, storage_->get_write_count()}) : Result<void>();
   if (result) result = marked;
@@ -159,12 +187,20 @@ Result<std::size_t> LogDisk::execute_next_operations() {
 
 // Only the base changes: the other fields of a pending state may depend on pending records.
 Result<void> LogDisk::execute_trim() {
-  if (!trim_base_ || saved_state_.is_truncation_provisional()) return {};
-  proto::LogState state = saved_state_;
-  *state.mutable_base() = *trim_base_;
-  RETURN_IF_ERROR(write_state(std::move(state)));
-  RETURN_IF_ERROR(storage_->trim_records(trim_base_->point().index()));
-  trim_base_.reset();
+  if (saved_state_.is_truncation_provisional()) return {};
+  if (trim_base_) {
+    proto::LogState state = saved_state_;
+    *state.mutable_base() = *trim_base_;
+    RETURN_IF_ERROR(write_state(std::move(state)));
+    trim_base_.reset();
+  }
+  // A saved state may have advanced the base too.
+  const std::uint64_t base_index = saved_state_.base().point().index();
+  if (base_index == trimmed_index_) return {};
+  RETURN_IF_ERROR(storage_->trim_records(base_index));
+  trimmed_index_ = base_index;
+  // The trim may have ended a lack of space.
+  if (has_appended_) background_loop_.post([this] { prepare_segment(); });
   return {};
 }
 
@@ -183,8 +219,11 @@ Result<void> LogDisk::write_state(proto::LogState state) {
 }
 
 void LogDisk::prepare_segment() {
+  const std::uint64_t base_index = trimmed_index_;
+  const Result<void> result = storage_->prepare_segment();
+  report_space_shortage(result, base_index);
   // After a failure, append_records allocates the segment itself and reports the error.
-  prepare_timer_->start(storage_->prepare_segment() ? kPrepareInterval : 5 * kRetryDelay);
+  prepare_timer_->start(result ? kPrepareInterval : 5 * kRetryDelay);
 }
 
 }  // namespace tillerkv

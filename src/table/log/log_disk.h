@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -38,9 +39,20 @@ class LogDisk {
   // writes, which may be waiting for that space.
   void trim_records(proto::LogBase base);
   void read_records(std::uint64_t first_index, std::size_t max_bytes, ReadCallback callback);
+  void verify_records(std::uint64_t first_index, std::size_t max_bytes,
+                      std::move_only_function<void(const LogStorage::Verification&)> callback);
+  std::optional<IndexRange> find_segment_records(std::uint64_t index) const {
+    return storage_->find_segment_records(index);
+  }
   // These call the methods of LogStorage once, and may precede the pending writes.
   void retire_segments(ResultCallback callback);
   void remove_retired_segments(ResultCallback callback);
+  void close_segment(std::uint64_t index, ResultCallback callback);
+  void rewrite_segment(const IndexRange& range, std::vector<LogRecordPtr> records, ResultCallback callback);
+
+  // Returns, once, whether a write or the allocation of the next segment has lacked space although the log was trimmed
+  // through `base_index`.
+  bool take_space_shortage(std::uint64_t base_index) { return std::exchange(full_base_index_, {}) >= base_index; }
 
   // Why the oldest pending write failed.
   const std::optional<Error>& get_error() const { return error_; }
@@ -71,6 +83,8 @@ class LogDisk {
 
   void submit_operation(Operation operation, std::size_t bytes);
   void handle_progress(std::size_t completed_count, std::optional<Error> error);
+  // On any loop. `base_index` is trimmed_index_ before the operation.
+  void report_space_shortage(const Result<void>& result, std::uint64_t base_index);
   // On the writer's loop.
   void execute_operations();
   Result<std::size_t> execute_next_operations();
@@ -88,8 +102,11 @@ class LogDisk {
   std::deque<PendingOperation> pending_;
   std::size_t pending_bytes_ = 0;
   std::optional<Error> error_;
+  std::optional<std::uint64_t> full_base_index_;
   LatencyHistogram sync_latency_;
   Duration mean_sync_duration_{};
+
+  std::atomic<std::uint64_t> trimmed_index_;  // The segments that end at or before it are released.
 
   // Owned by the writer's loop.
   RestartMarker marker_;

@@ -193,7 +193,12 @@ void LogPublisher::send_records(ChannelId id, Follower& follower, std::span<cons
   if (follower.next_index <= commit_index_) schedule_publication();
 }
 
+void LogPublisher::clear_unreadable_index(const IndexRange& range) {
+  if (unreadable_index_ >= range.first && unreadable_index_ <= range.last) unreadable_index_ = 0;
+}
+
 void LogPublisher::recheck_unreadable_record() {
+  if (unreadable_index_ == 0) return;
   disk_.read_records(unreadable_index_, 0, [this, index = unreadable_index_](const auto& records) {
     const bool is_unreadable = !records && records.error().code != ErrorCode::unavailable;
     if (is_unreadable || index != unreadable_index_) return recheck_timer_->start(kRecheckInterval);

@@ -34,6 +34,8 @@ class LogPublisher {
   void load_records(std::uint64_t first_index, std::uint64_t last_index, RecordsCallback callback);
   // The highest index that could not be read from the disk; 0 if there is none, or once that record is readable again.
   std::uint64_t get_unreadable_index() const { return unreadable_index_; }
+  // The records of `range` have been repaired.
+  void clear_unreadable_index(const IndexRange& range);
 
  private:
   struct Follower {

@@ -8,9 +8,6 @@
 namespace tillerkv {
 namespace {
 
-// After a disk error, the log keeps only the records that are needed for this long, so that it does not fill the disk
-// again.
-constexpr Duration kRetentionSuspension = 1h;
 // Each trim delays the appends by several syncs, so the log first grows beyond its retention by up to this much.
 constexpr std::uint64_t kMaxTrimStepBytes = std::uint64_t{128} << 20;
 constexpr Duration kIdleTimeout = 3s;
@@ -43,6 +40,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       saved_commit_index_(commit_index_),
       is_verified_(log.is_verified),
       has_saved_fork_(!state_.fork_reason().empty()),
+      has_saved_divergence_(!state_.divergence_reason().empty()),
       disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified, state_),
       channels_(host, loop, Service::log, identity, kIdleTimeout, Role::admin,
                 {.handle_message = std::bind_front(&LogReplica::handle_message, this),
@@ -66,6 +64,9 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
           },
           index_, disk_, commit_index_),
       page_server_(host, loop, identity, std::bind_front(&LogReplica::load_chunk, this)),
+      scrubber_(loop, identity_, index_, disk_, publisher_, durable_commit_index_,
+                {.find_member_topology = [this] { return find_member_topology(); },
+                 .handle_trimmed_record = [this](std::uint64_t index) { trim_through(std::min(index, trim_index_)); }}),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       lease_(loop, channels_, options,
              {.handle_change = [this] { broadcaster_.schedule_notice(); },
@@ -78,6 +79,8 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
   identity_.context->set_witnessed_log_generation(state_.witness_record().log_generation());
+  if (has_saved_divergence_) identity_.context->record_divergence(state_.divergence_reason());
+  report_undecided_records();
   tick_timer_->start(kTickInterval);
 }
 
@@ -86,7 +89,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
   if (tunnels_.has_tunnel(id)) return tunnels_.forward_message(id, message);
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
-      if (has_fork() || !has_joined()) return {};
+      if (is_stopped() || !has_joined()) return {};
       if (message.append_request().is_relayed()) {
         handle_relayed_append(*message.mutable_append_request());
         return {};
@@ -128,7 +131,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       tunnels_.open_tunnel(id, state_.holder().address());
       return {};
     case proto::Message::kTrimRequest:
-      if (disk_.get_error() && !has_fork() &&
+      if (disk_.get_error() && !is_stopped() &&
           channel.get_peer().instance_id() == identity_.context->get_instance_id()) {
         trim_index_ = std::max(trim_index_, std::min(message.trim_request().index(), commit_index_));
       }
@@ -157,6 +160,7 @@ void LogReplica::handle_tick() {
   tick_timer_->start(kTickInterval);
   save_cluster_context();
   trim_log();
+  scrubber_.handle_tick();
   update_lag();
   relay_sender_.close_unused_links();
   publisher_.schedule_publication();
@@ -165,14 +169,14 @@ void LogReplica::handle_tick() {
 }
 
 bool LogReplica::is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const {
-  return !has_fork() && epoch == state_.promised_epoch() && holder.incarnation() == state_.holder().incarnation();
+  return !is_stopped() && epoch == state_.promised_epoch() && holder.incarnation() == state_.holder().incarnation();
 }
 
 void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
   switch (request.phase()) {
     case proto::VoteRequest::PRE_VOTE: {
       const bool is_available = lease_.is_vacant() || is_granted_to(state_.promised_epoch(), request.holder());
-      return send_status(id, request.request_id(), is_available && disk_.can_write() && !has_fork() && has_joined(),
+      return send_status(id, request.request_id(), is_available && disk_.can_write() && !is_stopped() && has_joined(),
                          false);
     }
     case proto::VoteRequest::GRANT:
@@ -182,14 +186,9 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
       if (is_granted) renew_grant(id, request);
       return send_status(id, request.request_id(), is_granted, false);
     }
-    default: {
-      proto::Message message;
-      proto::LogStatus& status = *message.mutable_log_status();
-      describe_replica(status);
-      status.set_request_id(request.request_id());
-      *status.mutable_presence() = broadcaster_.get_presence();
-      return channels_.send_message(id, message);
-    }
+    default:
+      if (!request.scrubs_log()) return send_full_status(id, request.request_id(), {});
+      return scrubber_.start_scrub(std::bind_front(&LogReplica::send_full_status, this, id, request.request_id()));
   }
 }
 
@@ -308,6 +307,7 @@ void LogReplica::advance_match() {
     channels_.send_message(lease_.get_channel_id(), message);
   }
   advance_commit(std::min(match_.commit_index, match_.matched_index));
+  report_undecided_records();
 }
 
 void LogReplica::report_gap() {
@@ -321,11 +321,12 @@ Result<void> LogReplica::install_base(const proto::LogBase& base) {
   const CommitPoint point = decode_point(base.point());
   if (point.index <= commit_index_ || index_.contains_position(point.epoch, point.index)) return {};
   RETURN_IF_ERROR(validate_topology(base.topology()));
+  RETURN_IF_ERROR(check_divergence(base.topology()));
   count_probe("log_reset_to_base");
   LOG_INFO("log restarts after index {}, which the other replicas have trimmed", point.index);
   // On a full disk, the base record needs the space of the records that it replaces.
   trim_index_ = std::max(trim_index_, point.index);
-  trim_log();
+  trim_through(durable_commit_index_);
   index_.reset_to_base(base);
   commit_index_ = point.index;
   disk_.append_records({create_base_record(base)});
@@ -363,6 +364,9 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
     Result<TopologyPtr> topology =
         (*record)->apply_topology(records.empty() ? index_.find_topology(header.index - 1) : topologies.back());
     RETURN_IF_ERROR(topology);
+    if (records.empty() && header.index <= index_.get_last().index && *topology) {
+      RETURN_IF_ERROR(check_divergence(**topology));
+    }
     topologies.push_back(std::move(*topology));
     records.push_back(std::move(*record));
   }
@@ -459,11 +463,36 @@ void LogReplica::detect_fork(const CommitPoint& point) {
   if (are_points_forked(point, own_point)) identity_.context->record_fork(describe_fork(point, own_point));
 }
 
+Result<void> LogReplica::check_divergence(const proto::Topology& topology) {
+  report_undecided_records();
+  if (!identity_.context->detect_divergence(topology)) return {};
+  return make_error(ErrorCode::unavailable, "{}", identity_.context->get_divergence_reason());
+}
+
+void LogReplica::report_undecided_records() const {
+  const TopologyPtr topology = index_.find_topology(commit_index_);
+  const bool is_member = topology && contains_name(topology->log_members(), identity_.name);
+  const RecordHeader& last = index_.get_last();
+  identity_.context->set_undecided_records(is_member ? UndecidedRecords{commit_index_, last.index, last.epoch}
+                                                     : UndecidedRecords{});
+}
+
+TopologyPtr LogReplica::find_member_topology() const {
+  TopologyPtr topology = index_.find_topology(index_.get_last().index);
+  // The log of a former member lacks the record that removed it.
+  if (announced_topology_ && (!topology || announced_topology_->index() > topology->index())) {
+    topology = announced_topology_;
+  }
+  return topology && is_log_assigned(*topology, identity_.name) && !is_stopped() ? topology : nullptr;
+}
+
 // The shard replica changes the context too.
 void LogReplica::save_cluster_context() {
   const ClusterContext& context = *identity_.context;
   const bool is_fork_new = has_fork() && !std::exchange(has_saved_fork_, true);
-  if (!is_fork_new && state_.instance_id() == context.get_instance_id()) return;
+  const bool is_divergence_new = context.has_diverged() && !std::exchange(has_saved_divergence_, true);
+  if (!is_fork_new && !is_divergence_new && state_.instance_id() == context.get_instance_id()) return;
+  if (is_divergence_new) state_.set_divergence_reason(context.get_divergence_reason());
   if (is_fork_new) state_.set_fork_reason(context.get_fork_reason());
   state_.set_instance_id(context.get_instance_id());
   save_state();
@@ -524,13 +553,20 @@ void LogReplica::trim_log() {
   // The records in memory stay, so that a node that takes over without having been a standby finds a tail to replay.
   // A failing disk needs their space: it is full, or each failed append retires a whole segment.
   const std::uint64_t max_index =
-      std::max(index_.get_first_cached_index() - 1, disk_.get_error() ? durable_commit_index_ : 0);
-  if (disk_.get_error()) retention_start_time_ = loop_.get_time() + kRetentionSuspension;
-  const std::uint64_t retention_bytes = loop_.get_time() >= retention_start_time_ ? retention_bytes_ : 0;
-  const std::uint64_t max_bytes = retention_bytes + std::min(retention_bytes / 2, kMaxTrimStepBytes);
+      std::min({trim_index_, commit_index_,
+                std::max(index_.get_first_cached_index() - 1, disk_.get_error() ? durable_commit_index_ : 0)});
+  if (disk_.take_space_shortage(index_.get_base().index)) release_oldest_segment(max_index);
+  const std::uint64_t max_bytes = retention_bytes_ + std::min<std::uint64_t>(retention_bytes_ / 2, kMaxTrimStepBytes);
   if (index_.find_tail_start(index_.get_last().index, max_bytes) == index_.get_base().index) return;
-  trim_through(std::min(
-      {trim_index_, commit_index_, max_index, index_.find_tail_start(index_.get_last().index, retention_bytes)}));
+  trim_through(std::min(max_index, index_.find_tail_start(index_.get_last().index, retention_bytes_)));
+}
+
+// Only a lack of space overrides the retention, by one segment for each failed allocation.
+void LogReplica::release_oldest_segment(std::uint64_t max_index) {
+  const std::optional<IndexRange> segment = disk_.find_segment_records(index_.get_base().index + 1);
+  if (!segment || segment->last > max_index) return;
+  count_probe("log_trimmed_for_space");
+  trim_through(segment->last);
 }
 
 void LogReplica::trim_through(std::uint64_t index) {
@@ -577,6 +613,7 @@ void LogReplica::handle_trust(ChannelId id) {
       std::max(topology ? topology->index() : kGenesisPoint.index, identity_.context->get_topology_index()));
   // The service stays stopped until the next start: the other processes would report the fork again.
   state_.clear_fork_reason();
+  state_.clear_divergence_reason();
   save_state();
   mark_verified();
   disk_.wait_until_durable([this, id] { send_status(id, 0, true, true); });
@@ -647,6 +684,8 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   if (state_.disk_ids_size() > std::ssize(identity_.disk_ids)) *status.mutable_disk_ids() = state_.disk_ids();
   status.set_suspicion_timeout_us(lease_.get_suspicion_timeout() / 1us);
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
+  status.set_divergence_reason(identity_.context->get_divergence_reason());
+  status.set_damaged_index(scrubber_.get_damaged_index());
   status.set_has_lost_state(state_.has_lost_state() || state_.is_truncation_provisional());
   status.set_commit_index(commit_index_);
   status.set_lag_ms(to_milliseconds(lag_.get_lag(loop_.get_time())));
@@ -673,6 +712,16 @@ void LogReplica::collect_status(std::function<void(proto::LogStatus)> handle_sta
   });
 }
 
+void LogReplica::send_full_status(ChannelId id, std::uint64_t request_id, const proto::LogScrubCounts& scrub_counts) {
+  proto::Message message;
+  proto::LogStatus& status = *message.mutable_log_status();
+  describe_replica(status);
+  status.set_request_id(request_id);
+  *status.mutable_presence() = broadcaster_.get_presence();
+  *status.mutable_scrub_counts() = scrub_counts;
+  channels_.send_message(id, message);
+}
+
 void LogReplica::send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards) {
   proto::Message message;
   proto::LogStatus& status = *message.mutable_log_status();
@@ -687,7 +736,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
   notice.set_is_vacant(lease_.is_vacant());
-  notice.set_can_vote(is_verified_ && !is_trusted() && disk_.can_write() && !has_fork());
+  notice.set_can_vote(is_verified_ && !is_trusted() && disk_.can_write() && !is_stopped());
   notice.set_has_disk_error(disk_.get_error().has_value());
   notice.set_failed_epoch_count(failed_epoch_count_);
   for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
@@ -696,6 +745,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   if (has_fork()) notice.mutable_history()->set_fork_reason(identity_.context->get_fork_reason());
   for (const std::string& address : reported_seed_addresses_) notice.mutable_history()->add_seed_addresses(address);
   notice.set_base_index(index_.get_base().index);
+  notice.set_trim_index(trim_index_);
   notice.set_unreadable_index(publisher_.get_unreadable_index());
   notice.set_last_index(index_.get_last().index);
   const TopologyPtr newest_topology = index_.find_topology(index_.get_last().index);

@@ -13,6 +13,7 @@
 #include "table/log/log_page_server.h"
 #include "table/log/log_publisher.h"
 #include "table/log/log_recovery.h"
+#include "table/log/log_scrubber.h"
 #include "table/log/notice_broadcaster.h"
 #include "table/log/reorder_buffer.h"
 #include "table/log/replication_lag.h"
@@ -65,6 +66,7 @@ class LogReplica {
   proto::Message create_append_reply(std::uint64_t epoch) const;
   void handle_fetch(ChannelId id, const proto::FetchRequest& request);
   void trim_log();
+  void release_oldest_segment(std::uint64_t max_index);
   void trim_through(std::uint64_t index);
 
   // Defined in log_replica_purge.cpp.
@@ -85,9 +87,15 @@ class LogReplica {
   void detect_fork(const CommitPoint& point);
   void save_cluster_context();
   bool has_fork() const { return identity_.context->has_fork(); }
+  bool is_stopped() const { return has_fork() || identity_.context->has_diverged(); }
+  // Fails if `topology` shows that the records after commit_index_ must not be replaced.
+  Result<void> check_divergence(const proto::Topology& topology);
+  void report_undecided_records() const;
+  TopologyPtr find_member_topology() const;
   void update_lag();
 
   void describe_replica(proto::LogStatus& status) const;
+  void send_full_status(ChannelId id, std::uint64_t request_id, const proto::LogScrubCounts& scrub_counts);
   void send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards);
   TopologyPtr describe_notice(proto::LogNotice& notice) const;
   void load_chunk(Version after_version, LogPageServer::ChunkCallback callback);
@@ -105,12 +113,12 @@ class LogReplica {
   std::uint64_t saved_commit_index_;    // Passed to disk_ with the state or with records.
   Instant save_time_;
   Instant append_time_;
-  Instant retention_start_time_;  // LogOptions::retention_bytes applies from then on.
   std::uint64_t trim_index_ = 0;
   std::uint32_t failed_epoch_count_ = 0;
   bool is_verified_;
   bool is_verifying_ = false;
   bool has_saved_fork_;
+  bool has_saved_divergence_;
   CommitPoint reported_point_;                     // The newest in a HistoryReport.
   std::set<std::string> reported_seed_addresses_;  // Since the last periodic notice.
   MatchState match_;
@@ -127,6 +135,7 @@ class LogReplica {
   FollowerHub follower_hub_;
   LogPublisher publisher_;
   LogPageServer page_server_;
+  LogScrubber scrubber_;
   RelaySender relay_sender_{loop_, identity_};
   ReorderBuffer reorder_buffer_{loop_, [this] { report_gap(); }};
   LeaderTunnels tunnels_{loop_, identity_, channels_};

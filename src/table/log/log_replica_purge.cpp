@@ -7,6 +7,7 @@ namespace tillerkv {
 
 Result<void> LogReplica::handle_purge(ChannelId id, const proto::PurgeRequest& request) {
   if (has_fork()) return make_error(ErrorCode::wrong_cluster, "{}", identity_.context->get_fork_reason());
+  if (is_stopped()) return make_error(ErrorCode::unavailable, "{}", identity_.context->get_divergence_reason());
   if (request.has_base()) RETURN_IF_ERROR(adopt_base_as_former_member(request.base()));
   disk_.wait_until_durable(
       [this, id, request, point = index_.get_header(commit_index_).get_point()] { advance_purge(id, request, point); });

@@ -5,6 +5,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/topology.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -101,9 +102,17 @@ void FaultInjector::remove_faults() {
   watch_elections();
 }
 
-// The operator's part in a recovery with an empty member, which no election may complete by itself.
+// The operator's part in a recovery with an empty member, and after the return of a disk whose copy has voted in one.
 void FaultInjector::watch_elections() {
   scheduler_.schedule_task(kOperatorInterval, [this] {
+    for (Machine& table : cluster_.get_tables()) {
+      if (monitor_.get_log_status(table).divergence_reason().empty()) continue;
+      count_probe("operator_erased_diverged_log");
+      cluster_.kill_process(table);
+      table.disk.erase_disk();
+      monitor_.reconnect_table(table);
+      cluster_.start_process(table);
+    }
     Message request;
     request.mutable_node_status_request();
     monitor_.send_request(cluster_.get_nodes().front(), std::move(request), [this](const Result<Message>& reply) {
@@ -119,14 +128,14 @@ void FaultInjector::watch_elections() {
 void FaultInjector::trust_intact_members() {
   count_probe("operator_trusted_intact_members");
   erase_recovered_losses();
-  for (Machine& table : cluster_.get_tables()) {
-    if (log_losses_.contains(table.name) ||
-        !contains_name(monitor_.get_log_status(table).topology().log_members(), table.name)) {
-      continue;
-    }
+  const Machine& longest = *std::ranges::max_element(cluster_.get_tables(), {}, [this](const Machine& table) {
+    return get_log_position(monitor_.get_log_status(table));
+  });
+  for (const std::string& name : monitor_.get_log_status(longest).topology().log_members()) {
+    if (log_losses_.contains(name)) continue;
     Message request;
     request.mutable_trust_request();
-    monitor_.send_request(table, std::move(request), [](const Result<Message>&) {});
+    monitor_.send_request(*cluster_.find_machine(name), std::move(request), [](const Result<Message>&) {});
   }
 }
 

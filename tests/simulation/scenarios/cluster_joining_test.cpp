@@ -31,7 +31,9 @@ class ClusterJoiningTest : public IdentityTest {
   proto::Topology configure_cluster(std::initializer_list<int> indexes, std::uint64_t instance_id = kSecondInstanceId) {
     get_cluster().kill_process(get_node());
     get_node().table_addresses.clear();
-    get_node().cluster_id = format_cluster_id(kClusterName, std::max(instance_id, kProvisionalInstanceId));
+    if (!copies_cluster_id_) {
+      get_node().cluster_id = format_cluster_id(kClusterName, std::max(instance_id, kProvisionalInstanceId));
+    }
     std::vector<proto::Server> servers;
     for (const int index : indexes) {
       servers.emplace_back().set_name(get_table(index).name);
@@ -99,7 +101,25 @@ class ClusterJoiningTest : public IdentityTest {
     EXPECT_EQ(read_first_cluster(), "first");
     EXPECT_EQ(get_node_status(get_node(1)).topology().servers_size(), server_count);
   }
+
+  bool copies_cluster_id_ = false;
 };
+
+class CopiedClusterIdTest : public ClusterJoiningTest {
+ protected:
+  CopiedClusterIdTest() { copies_cluster_id_ = true; }
+};
+
+TEST_F(CopiedClusterIdTest, EarlierClusterCapturesNoNodeAtKnownAddress) { expect_separate_clusters({4, 5, 6}); }
+
+TEST_F(CopiedClusterIdTest, EarlierClusterCapturesNoServerAtDrainedAddress) {
+  drain_table(0);
+  expect_separate_clusters({0, 5, 6});
+}
+
+TEST_F(CopiedClusterIdTest, EarlierClusterCapturesNoServerWithNameAndAddressOfMember) {
+  expect_separate_clusters({0, 5, 6});
+}
 
 TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeAtKnownAddress) { expect_separate_clusters({4, 5, 6}); }
 
@@ -280,10 +300,15 @@ TEST_F(ReplacedSeedsTest, NodeJoinsDespiteEmptyServerAtFormerSeedAddress) {
   EXPECT_NE(restart_node().leader_address(), "");
 }
 
-TEST_F(ReplacedSeedsTest, NodeJoinsDespiteUnrecordedSeed) {
+// A node of another cluster with a copied ID has the same input until that seed answers.
+TEST_F(ReplacedSeedsTest, NodeWithUnrecordedSeedJoinsOnceSomeSeedRuns) {
   ASSERT_NE(restart_node().leader_address(), "");
   get_node().table_addresses.front() = get_table(6).address;
-  EXPECT_NE(restart_node().leader_address(), "");
+  EXPECT_EQ(restart_node().leader_address(), "");
+  get_table(6).table_addresses = {get_table(3).address};
+  start_tables({6});
+  run_for(8s);
+  EXPECT_NE(get_node_status(get_node()).leader_address(), "");
 }
 
 TEST_F(ReplacedSeedsTest, NodeStaysWhenMostOfItsDrainedSeedsAreReused) {

@@ -1,4 +1,5 @@
 // Elections without a verified quorum: which absent servers delay them, and the detection of the forks that they begin.
+#include "common/test_hooks.h"
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
@@ -19,8 +20,6 @@ class RecoveryElectionTest : public IdentityTest {
     std::vector<Machine*> copies{&copy_table(0), &copy_table(1), &copy_table(2)};
     kill_nodes();
     start_nodes();
-    // The read waits for the commit of `epoch_start`, so the next record carries a commit point of the new epoch.
-    read_item();
     write_item("confirmed");
     run_for(kill_delay);
     kill_nodes();
@@ -44,7 +43,7 @@ class RecoveryElectionTest : public IdentityTest {
   }
 
   // The copies lack `commit_count` commits of their last epoch. The originals lose power `delay` after the last one.
-  void fork_after_commits(int commit_count, Duration delay) {
+  std::vector<Machine*> fork_after_commits(int commit_count, Duration delay) {
     write_item("old");
     run_for(150ms);
     const std::vector<Machine*> copies{&copy_table(0), &copy_table(1), &copy_table(2)};
@@ -54,6 +53,15 @@ class RecoveryElectionTest : public IdentityTest {
     start_copies(copies, 3);
     write_item("forked");
     get_cluster().kill_process(*copies.back());
+    return copies;
+  }
+
+  void expect_divergence_after_start(int index) {
+    start_tables({index});
+    run_for(3s);
+    const proto::LogStatus status = get_monitor().get_log_status(get_table(index));
+    EXPECT_THAT(status.divergence_reason(), testing::HasSubstr("may have forked"));
+    EXPECT_FALSE(status.is_verified());
   }
 
   void expect_fork_after_start(int index) {
@@ -219,16 +227,46 @@ TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberThatLostPowerSoonAfterOnlyCom
   expect_fork_after_start(2);
 }
 
-// Outside the failure model: all log disks were rolled back, and the original holds no later commit point.
-TEST_F(RecoveryElectionTest, MemberThatSavedNoLaterCommitProvesNoFork) {
+// The original holds no later commit point, so only its own last record is evidence.
+TEST_F(RecoveryElectionTest, MemberThatSavedNoLaterCommitReportsForkAndKeepsCommit) {
   start_with_item(3, 0);
-  fork_after_commits(1, /*delay=*/0s);
+  const std::vector<Machine*> copies = fork_after_commits(1, /*delay=*/0s);
+  for (int count = 0; count < 2; ++count) {
+    expect_divergence_after_start(2);
+    get_cluster().cut_power(get_table(2));
+  }
+
+  // The operator keeps the history of the originals.
+  for (Machine* copy : copies) get_cluster().kill_process(*copy);
+  kill_nodes();
   start_tables({2});
+  trust_table(get_table(2));
+  kill_tables({2});
+  for (Machine& node : get_cluster().get_nodes()) node.table_addresses = {get_table(2).address};
+  start_tables({0, 1, 2});
+  start_nodes();
   run_for(3s);
-  EXPECT_EQ(read_item(), "forked");
+  EXPECT_EQ(read_item(), "confirmed");
 }
 
-// The disks hold the same records as in MemberThatSavedNoLaterCommitProvesNoFork, but only one is old.
+TEST_F(RecoveryElectionTest, MemberThatSavedNoLaterCommitReportsForkAfterTrim) {
+  ClusterOptions options = get_default_options();
+  options.table.log.cache_bytes = 8192;
+  options.node.store.retained_log_bytes = 8192;
+  options.node.store.management.max_retained_log_records = 16;
+  options.node.store.management.dead_server_timeout = 1h;
+  start_cluster(options, /*has_workload=*/false);
+  skip_final_checks();
+  fork_after_commits(1, /*delay=*/0s);
+  for (int count = 0; count < 200; ++count) write_item("forked");
+  run_for(70s);
+  const std::uint64_t reset_count = probe_counts["log_reset_to_base"];
+  ASSERT_GT(probe_counts["log_trimmed"], 0);
+  expect_divergence_after_start(2);
+  EXPECT_EQ(probe_counts["log_reset_to_base"], reset_count);
+}
+
+// The disks hold the same records as in MemberThatSavedNoLaterCommitReportsForkAndKeepsCommit, but only one is old.
 TEST_F(RecoveryElectionTest, UncommittedRecordOfReturningOriginalStopsNoService) {
   start_with_item(3, 0);
   Machine& copy = copy_table(2);
@@ -246,9 +284,29 @@ TEST_F(RecoveryElectionTest, UncommittedRecordOfReturningOriginalStopsNoService)
   start_nodes();
   write_item("confirmed");
   get_cluster().kill_process(copy);
-  start_tables({2});
-  run_for(3s);
+  expect_divergence_after_start(2);
   EXPECT_EQ(read_item(), "confirmed");
+  kill_tables({2});
+  get_cluster().replace_disk(get_table(2), {});
+  start_tables({2});
+  wait_until([&] { return get_monitor().get_log_status(get_table(2)).is_verified(); });
+}
+
+TEST_F(RecoveryElectionTest, MemberThatMissedTrustedRecoveryDiscardsUncommittedRecord) {
+  start_with_item(3, 0);
+  for (const int index : {0, 1}) drop_records_to(get_table(index));
+  const Database database = connect_client(get_node());
+  const Future<Version> commit = set_value(database, "item", "uncommitted");
+  run_for(50ms);
+  database.close();
+  cut_all_power();
+  release_frames();
+  start_tables({0, 1});
+  for (const int index : {0, 1}) trust_table(get_table(index));
+  start_nodes();
+  write_item("confirmed");
+  start_tables({2});
+  wait_until([&] { return get_monitor().get_log_status(get_table(2)).is_verified(); });
 }
 
 // The copies have the same input as the disks in RecoveryWaitsWhileAllOtherServersAreAbsent.

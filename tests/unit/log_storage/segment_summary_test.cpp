@@ -82,14 +82,48 @@ TEST_F(SegmentSummaryTest, DamagedSummariesAreWrittenAgain) {
   check_records();
 }
 
-TEST_F(SegmentSummaryTest, RestartFindsDamageAfterReadHasFailed) {
+TEST_F(SegmentSummaryTest, RestartKeepsRecordsAfterDamageThatVerificationFinds) {
   append_committed_records(40);
   edit_image([](auto& image) { image.at("/log/segment-00000002")[kBlockBytes + 100] ^= 1; });
   EXPECT_EQ(log_.storage->read_records(6, 1).error().code, ErrorCode::corruption);
   ASSERT_TRUE(log_.storage->prepare_segment());
   reopen_log();
-  EXPECT_TRUE(log_.recovery.is_damaged);
-  EXPECT_EQ(log_.get_last_index(), 5);
+  EXPECT_EQ(log_.get_last_index(), 40);
+  EXPECT_FALSE(log_.storage->verify_records(1, 1 << 20).is_damaged);
+  const LogStorage::Verification verification = log_.storage->verify_records(5, 1 << 20);
+  EXPECT_TRUE(verification.is_damaged);
+  EXPECT_EQ(verification.last_index, 8);
+}
+
+TEST_F(SegmentSummaryTest, RewriteOfSegmentSurvivesPowerLossOrErrorAtEveryStep) {
+  append_committed_records(40);
+  const SimulatedFileSystem::Image original_image = disk_.copy_image();
+  std::vector<LogRecordPtr> records;
+  for (std::uint64_t index = 5; index <= 8; ++index) records.push_back(*LogRecord::parse(expected_records_.at(index)));
+  bool is_complete = false;
+  for (int operation_count = 0; !is_complete; ++operation_count) {
+    edit_image([&](auto& image) { image = original_image; });
+    disk_.get_faults().operations_until_power_cut = operation_count;
+    is_complete = log_.storage->rewrite_segment({5, 8}, records, /*trimmed_index=*/0).has_value();
+    log_ = {};
+    disk_.lose_power();
+    disk_.get_faults().operations_until_power_cut.reset();
+    reopen_log();
+    check_records();
+  }
+  disk_.get_faults().sync_error_count = 2;
+  while (!log_.storage->rewrite_segment({5, 8}, records, /*trimmed_index=*/0)) check_records();
+  reopen_log();
+  check_records();
+}
+
+TEST_F(SegmentSummaryTest, RewrittenSegmentStaysRetired) {
+  append_committed_records(4);
+  ASSERT_TRUE(log_.storage->retire_segments());
+  ASSERT_TRUE(log_.storage->rewrite_segment({1, 4}, log_.storage->read_records(1, 1 << 20).value(), 0));
+  EXPECT_FALSE(log_.storage->remove_retired_segments());
+  ASSERT_TRUE(log_.storage->trim_records(4));
+  EXPECT_TRUE(log_.storage->remove_retired_segments());
 }
 
 TEST_F(SegmentSummaryTest, RestartFindsReplacedSegment) {

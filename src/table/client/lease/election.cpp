@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/test_hooks.h"
+#include "protocol/fork_detection.h"
 #include "protocol/log_quorum.h"
 #include "protocol/log_record.h"
 #include "table/client/lease/recovery_check.h"
@@ -18,15 +19,10 @@ constexpr std::uint32_t kMaxTimeoutDoublings = 8;
 constexpr int kRenewalsPerLease = 4;
 // After a refusal, another candidate is probably ahead; the remaining replies get this part of a lease duration.
 constexpr int kContestedTimeoutDivisor = 10;
-// An election without a verified quorum may start a fork. It skips this many epochs and up to 64 times more, so that
-// the two histories do not use the same positions.
-constexpr std::uint64_t kMinRecoveryEpochGap = 1000;
-// A member that misses a recovery may be the only voter of earlier, interrupted ones. This further gap exceeds those of
-// 15 such elections, so that the first commit decides their bindings.
-constexpr std::uint64_t kAbsentMemberEpochGap = kMinRecoveryEpochGap * 65 * 15;
 
 std::string describe_member(const proto::LogStatus* status, bool is_bindable) {
   if (!status) return "is unreachable";
+  if (!status->divergence_reason().empty()) return "has stopped, because the history may have forked";
   if (status->has_disk_error()) return fmt::format("cannot write: {}", status->disk_error().message());
   if (!status->is_granted() && status->is_disk_stalled()) return "has a stalled disk";
   // A replica without a promise refuses only because it has not yet joined the cluster.

@@ -23,8 +23,17 @@ struct LogStorageOptions {
   std::function<bool()> is_space_scarce;
 };
 
+// The records from `first` through `last`.
+struct IndexRange {
+  bool operator==(const IndexRange&) const = default;
+
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+};
+
 // The durable state of a log replica: consecutive records in recycled, preallocated segments, and one small state
-// blob. All calls block. One thread writes; another may call read_records and prepare_segment concurrently.
+// blob. All calls block. One thread writes; others may concurrently call find_segment_records, read_records,
+// verify_records and prepare_segment.
 //
 // A write that returns success is durable. After a failed write the storage stays usable: the caller assumes the
 // earlier content, later writes never depend on the failed one, and recovery may or may not find it.
@@ -40,6 +49,12 @@ class LogStorage {
     // is durable: the next open finds the earlier records and write count again, and no trim takes effect.
     bool is_truncation_provisional = false;
     CommitPoint commit_point;  // The highest that was passed to append_records with a recovered record.
+  };
+
+  struct Verification {
+    std::uint64_t last_index = 0;  // Of the verified records, or of the damaged segment. 0 if no record was left.
+    std::uint64_t verified_bytes = 0;
+    bool is_damaged = false;
   };
 
   // A record from a summary may lack its entries. `full_bytes` is then its size with them, and otherwise empty.
@@ -67,9 +82,19 @@ class LogStorage {
   virtual Result<void> retire_segments() = 0;
   // Removes the quarantined segments, and the retired ones that are trimmed. Returns `unavailable` if one remains.
   virtual Result<void> remove_retired_segments() = 0;
+  // Ensures that no further record is appended to the segment that holds record `index`.
+  virtual Result<void> close_segment(std::uint64_t index) = 0;
+  // Atomically replaces the closed segment that holds exactly `range` by a new file with `records`. They must be the
+  // committed records of `range`, and may omit those through `trimmed_index`, to which it trims the log first.
+  virtual Result<void> rewrite_segment(const IndexRange& range, std::span<const LogRecordPtr> records,
+                                       std::uint64_t trimmed_index) = 0;
   // Counts successful appends and state saves. Recovery never finds a lower count unless the disk lost a write.
   virtual std::uint64_t get_write_count() const = 0;
 
+  // Returns the records of the segment that holds record `index`, if it is stored.
+  virtual std::optional<IndexRange> find_segment_records(std::uint64_t index) const = 0;
+  // Verifies the blocks of about `max_bytes` of records, from the first stored one that is not below `first_index`.
+  virtual Verification verify_records(std::uint64_t first_index, std::size_t max_bytes) = 0;
   // Returns consecutive records from `first_index`: at least one, then more up to about `max_bytes`.
   // Returns `corruption` if the record at first_index is invalid, and `unavailable` if it is not stored.
   virtual Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) = 0;

@@ -30,6 +30,24 @@ void RecordIndex::remove_segments_before(std::uint64_t segment_generation) {
   while (!runs_.empty() && runs_.front().segment_generation < segment_generation) runs_.pop_front();
 }
 
+void RecordIndex::replace_segment(Run segment) {
+  const std::scoped_lock lock(mutex_);
+  Run& run = *std::ranges::find(runs_, segment.segment_generation, &Run::segment_generation);
+  run = std::move(segment);
+}
+
+std::uint64_t RecordIndex::get_first_index() const {
+  const std::scoped_lock lock(mutex_);
+  return runs_.empty() ? 0 : runs_.front().first_index;
+}
+
+std::optional<IndexRange> RecordIndex::find_segment_records(std::uint64_t index) const {
+  const std::scoped_lock lock(mutex_);
+  const auto run = std::ranges::upper_bound(runs_, index, std::less<>(), &Run::get_end_index);
+  if (run == runs_.end() || index < run->first_index) return std::nullopt;
+  return IndexRange{run->first_index, run->get_end_index() - 1};
+}
+
 std::optional<std::uint64_t> RecordIndex::find_segment_after(std::uint64_t index) const {
   const std::scoped_lock lock(mutex_);
   const auto run = std::ranges::partition_point(runs_, [&](auto& entry) { return entry.get_end_index() - 1 <= index; });

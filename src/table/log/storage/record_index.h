@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "table/log/storage/frame_format.h"
+#include "table/log/storage/log_storage.h"
 
 namespace tillerkv {
 
@@ -28,7 +29,12 @@ class RecordIndex {
   void add_records(Run frame);
   // Removes the segments below `segment_generation`.
   void remove_segments_before(std::uint64_t segment_generation);
+  // Replaces the records of the segment with the same generation. Only the first segment may begin at a later index.
+  void replace_segment(Run segment);
 
+  // Returns 0 if no record is stored.
+  std::uint64_t get_first_index() const;
+  std::optional<IndexRange> find_segment_records(std::uint64_t index) const;
   // Returns the generation of the first segment that has a record after `index`, if any.
   std::optional<std::uint64_t> find_segment_after(std::uint64_t index) const;
   // Returns the records from `first_index` in its segment, up to about `max_bytes`, unless it is not stored.

@@ -94,6 +94,8 @@ Result<void> SegmentedLog::start_segment() {
     files_.pop_back();
     RETURN_IF_ERROR(pool_.remove_obsolete_files());
   }
+  // The new file may need the space of trimmed segments that are not recycled.
+  if (!pool_.has_spare()) std::ignore = pool_.remove_obsolete_files();
   auto segment = pool_.acquire_file();
   RETURN_IF_ERROR(segment);
   // The segment stays listed after a failure, because the failed manifest may be the one that recovery finds.
@@ -118,6 +120,8 @@ Result<void> SegmentedLog::commit_manifest(Manifest manifest) {
   }
   manifest_ = std::move(manifest);
   write_count_ = manifest_.write_count;
+  for (SegmentFile& file : std::exchange(uncertain_files_, {}))
+    pool_.release_file(std::move(file), /*is_reusable=*/false);
   return {};
 }
 
@@ -153,6 +157,7 @@ Result<void> SegmentedLog::trim_records(std::uint64_t index) {
 Result<void> SegmentedLog::retire_segments() {
   if (retained_manifest_) return make_error(ErrorCode::unavailable, "the log has an unreadable segment");
   pool_.retire_files();
+  retired_generation_ = manifest_.generation;
   return manifest_.segments.empty() ? Result<void>() : start_segment();
 }
 
@@ -160,10 +165,14 @@ Result<void> SegmentedLog::remove_retired_segments() {
   RETURN_IF_ERROR(pool_.remove_obsolete_files());
   const auto names = file_system_.list_directory(options_.directory);
   RETURN_IF_ERROR(names);
-  for (const std::string& name : *names) {
-    if (const auto number = parse_segment_name(name); number && pool_.is_retired(*number)) {
-      return make_error(ErrorCode::unavailable, "the log is not trimmed yet");
-    }
+  const auto is_retired_file = [this](const std::string& name) {
+    const auto number = parse_segment_name(name);
+    return number && pool_.is_retired(*number);
+  };
+  // A rewritten segment has a new file and its old generation.
+  if (std::ranges::any_of(*names, is_retired_file) ||
+      (!manifest_.segments.empty() && manifest_.segments.front().first_generation <= retired_generation_)) {
+    return make_error(ErrorCode::unavailable, "the log is not trimmed yet");
   }
   for (const std::string& name : *names) {
     if (name.starts_with(kQuarantinePrefix)) RETURN_IF_ERROR(file_system_.remove_file(options_.directory + "/" + name));
@@ -187,7 +196,8 @@ Result<std::vector<LogRecordPtr>> SegmentedLog::read_records(std::uint64_t first
   // A concurrent trim may have recycled the file during the read.
   const auto current_run = index_.find_records(first_index, 0);
   if (!current_run) return make_unavailable();
-  if (current_run->segment_generation != run->segment_generation) return read_records(first_index, max_bytes);
+  if (current_run->segment_generation != run->segment_generation || current_run->file != run->file)
+    return read_records(first_index, max_bytes);
   RETURN_IF_ERROR(blocks);
 
   std::vector<LogRecordPtr> records;
@@ -197,8 +207,6 @@ Result<std::vector<LogRecordPtr>> SegmentedLog::read_records(std::uint64_t first
     auto record = decode_record(*blocks, first_block, location);
     if (!record || (*record)->get_header().index != index) {
       count_probe("log_read_corruption");
-      // The next start then finds the damage, and repairs the log.
-      summary_files_.schedule_removal(run->segment_generation);
       // No other replica may be able to serve the preceding records.
       if (!records.empty()) break;
       return make_error(ErrorCode::corruption, "log record {} in {} is invalid: {}", index, options_.directory,

@@ -31,6 +31,7 @@
 //   log files
 //
 // After damage the replica keeps the valid prefix, and is repaired from its peers before it counts in a quorum again.
+// Damage that is found while the replica runs costs no record: the segment is replaced by a rewritten one.
 //
 // Corruption of the very last frame looks like a torn write. It lowers the write count, and a restarted replica is
 // unverified until its restart marker or its peers show that it lost nothing.
@@ -75,8 +76,17 @@ class SegmentedLog final : public LogStorage {
   Result<void> retire_segments() override;
   Result<void> remove_retired_segments() override;
   std::uint64_t get_write_count() const override { return write_count_; }
+  std::optional<IndexRange> find_segment_records(std::uint64_t index) const override {
+    return index_.find_segment_records(index);
+  }
   Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) override;
   Result<void> prepare_segment() override;
+
+  // Defined in segment_repair.cpp.
+  Verification verify_records(std::uint64_t first_index, std::size_t max_bytes) override;
+  Result<void> close_segment(std::uint64_t index) override;
+  Result<void> rewrite_segment(const IndexRange& range, std::span<const LogRecordPtr> records,
+                               std::uint64_t trimmed_index) override;
 
  private:
   enum class SegmentCondition { intact, damaged, unreadable };
@@ -117,6 +127,8 @@ class SegmentedLog final : public LogStorage {
   std::map<std::uint64_t, SummaryBuilder> summary_builders_;
   // After a failed manifest write, recovery may find either generation, so no frame can be written until one succeeds.
   bool is_manifest_uncertain_ = false;
+  std::vector<SegmentFile> uncertain_files_;  // Only a manifest whose write has failed lists them.
+  std::uint64_t retired_generation_ = 0;      // The segments through this first_generation hold retired records.
 };
 
 }  // namespace tillerkv
