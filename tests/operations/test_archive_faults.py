@@ -158,3 +158,20 @@ def test_writer_outlasts_an_outage_at_its_start(start_cluster, tmp_path):
             wait_for_version(target, require_success(cluster, "set", "key", "value")["version"])
         finally:
             writer.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`import` ends before the writer has copied its rows")
+def test_acknowledged_import_is_restorable_after_the_loss_of_the_cluster(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    # At the writer's rate, their copy takes 40 s.
+    rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(80)]
+    with start_archiver(cluster, target, "--max-mib-per-second", 1):
+        version = require_success(cluster, "import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))[
+            "version"
+        ]
+        wait_until(
+            lambda: is_restorable(target, "--prefix", "other/", "--version", version), "the archiving of the log"
+        )
+        for server in cluster.servers:
+            server.stop_process()
+    assert is_restorable(target, "--prefix", "catalog/", "--reverse", "--version", version)

@@ -154,18 +154,20 @@ Result<std::vector<std::string>> ArchiveWriter::mark_missing_files() {
 Result<void> ArchiveWriter::mark_damaged_files(std::span<const BackupFilePtr> files) {
   if (files.empty()) return {};
   const std::lock_guard lock(mutex_);
-  proto::BackupManifest marks;
+  proto::BackupManifest marks = store_.get_manifest().get_header();
   marks.set_previous_checksum(0);
   for (const BackupFilePtr& file : files) {
-    proto::BackupFile& marked = *(is_log_file(*file) ? marks.add_log_files() : marks.add_files()) = *file;
+    proto::BackupFile marked = *file;
     marked.set_is_damaged(true);
+    for (proto::BackupManifest* update : {&marks, &update_}) {
+      *(is_log_file(marked) ? update->add_log_files() : update->add_files()) = marked;
+    }
     add_damage_gap(marked, *update_.mutable_state());
   }
   // A follower must not see an open gap that later files already cover.
   ArchiveManifest manifest = store_.get_manifest();
-  manifest.apply_update(marks);
+  manifest.apply_update(std::move(marks));
   close_covered_gaps(manifest, /*unreadable_version=*/0, *update_.mutable_state());
-  update_.MergeFrom(marks);
   return commit_update();
 }
 

@@ -22,7 +22,7 @@ std::vector<FileSlice> select_gap_slices(const ArchiveManifest& manifest, const 
   std::erase_if(files, [&](const BackupFilePtr& file) {
     // An idle cluster never reaches such a min_version.
     const bool needs_later_commit =
-        file->min_version() > std::max(file->version(), manifest.get_state().last_version());
+        file->min_version() > std::max({file->version(), gap.first_version(), manifest.get_state().last_version()});
     return file->version() < gap.copy_version() || file->is_damaged() || needs_later_commit;
   });
   std::ranges::reverse(files);

@@ -1,4 +1,6 @@
 // Damaged and missing files, uncopied imports and full targets.
+#include <filesystem>
+
 #include "runtime/posix_file_system.h"
 #include "tests/unit/archive/archive_fixture.h"
 
@@ -122,6 +124,20 @@ TEST_F(ArchiveFaultTest, ShorterRetentionFreesAFullTarget) {
   archive_writes(1);
   check_restorable_versions();
   EXPECT_EQ(describe_result(open_reader()->verify_files(1)), "ok");
+}
+
+TEST_F(ArchiveFaultTest, ShorterRetentionReleasesTheReserveOfADirectory) {
+  std::string directory = testing::TempDir() + "tillerkv-archive-XXXXXX";
+  ASSERT_NE(::mkdtemp(directory.data()), nullptr);
+  const std::shared_ptr<Target> directory_target = open_target(directory).value();
+  const auto has_reserve = [&] { return directory_target->read_object("reserve", 0, 1).has_value(); };
+  for (const std::uint64_t retention_ms : {5000, 0, 6000, 1000}) {
+    ArchiveWriter directory_writer(*directory_target, {.retention_ms = retention_ms});
+    ASSERT_TRUE(directory_writer.open_archive({.writer_id = ++writer_count}, [this] { return get_history(); }));
+    EXPECT_EQ(has_reserve(), retention_ms == 0 || retention_ms == 6000);
+    ASSERT_TRUE(directory_writer.create_reserve() && has_reserve());
+  }
+  std::filesystem::remove_all(directory);
 }
 
 // procfs answers the fsync of a directory with EINVAL, as some network file systems do.

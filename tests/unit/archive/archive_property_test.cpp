@@ -52,7 +52,7 @@ class ArchivePropertyTest : public testing::TestWithParam<int>, protected Archiv
     const std::vector<KeyRange> ranges = writer->inspect_manifest([&](const ArchiveManifest& manifest) {
       for (const proto::ArchiveGap& gap : manifest.get_state().gaps()) {
         if (gap.end_version() != 0) continue;
-        if (gap.is_import() && (!has_gaps_ || draw_below(3) != 0)) read_version = gap.copy_version();
+        if (is_import_gap(gap) && (!has_gaps_ || draw_below(3) != 0)) read_version = gap.copy_version();
         if (read_version != gap.copy_version()) unreadable_version = gap.copy_version();
         return list_missing_ranges(manifest, gap, read_version);
       }
@@ -144,6 +144,22 @@ class ArchivePropertyTest : public testing::TestWithParam<int>, protected Archiv
     ASSERT_EQ(actual, expected);
   }
 
+  // A whole version has all its rows. Of a partial one, each partition has them or fails.
+  void check_partitions(const ArchiveReader& reader, const RestorableInterval& interval, bool is_whole) {
+    const Version read_version = interval.min_version + draw_below(interval.max_version - interval.min_version + 1);
+    const auto partitions = reader.list_partitions(get_whole_key_space(), read_version);
+    ASSERT_EQ(describe_result(partitions), "ok");
+    for (const ArchivePartition& partition : *partitions) {
+      const Result<ModelRows> rows = restore_rows(reader, read_version, partition.range);
+      if (rows || is_whole) {
+        ASSERT_EQ(describe_result(rows), "ok") << "version " << read_version;
+        ASSERT_EQ(*rows, compute_rows(partition.range, read_version)) << "version " << read_version;
+      } else {
+        ASSERT_EQ(rows.error().code, partition.is_lost ? ErrorCode::range_lost : ErrorCode::corruption);
+      }
+    }
+  }
+
   const bool has_gaps_ = GetParam() % 2 == 0;
 
  private:
@@ -182,6 +198,33 @@ TEST_P(ArchivePropertyTest, EveryRestorableVersionEqualsTheModel) {
   EXPECT_EQ(intervals.size(), 1);
   EXPECT_LE(intervals.front().min_time_ms, time_ms - policy.retention_ms);
   EXPECT_GT(reader->get_summary().log_intervals.front().after_version, 1);
+}
+
+TEST_P(ArchivePropertyTest, MissingFilesAndUncopiedImportsGiveNoWrongRow) {
+  policy = {.retention_ms = 800, .merge_file_count = 3, .unmerged_file_count = 1};
+  ASSERT_TRUE(open_writer());
+  for (int step = 0; step < 400 && !HasFailure(); ++step) {
+    if (draw_below(2) == 0) change_cluster();
+    ASSERT_EQ(describe_result(run_writer_step()), "ok");
+    const std::vector<BackupFilePtr> files = writer->inspect_manifest(&ArchiveManifest::list_files);
+    if (!files.empty() && draw_below(25) == 0) {
+      target->objects.erase(get_file_name(*files[draw_below(files.size())]));
+      ASSERT_EQ(describe_result(writer->mark_missing_files()), "ok");
+    }
+    if (draw_below(5) != 0) continue;
+    const std::unique_ptr<ArchiveReader> reader = open_reader();
+    const ArchiveSummary summary = reader->get_summary();
+    for (const RestorableInterval& interval : summary.intervals) check_partitions(*reader, interval, /*is_whole=*/true);
+    for (const RestorableInterval& interval : summary.partial_intervals) {
+      check_partitions(*reader, interval, /*is_whole=*/false);
+    }
+  }
+  ASSERT_TRUE(flush_log());
+  for (int step = 0; step < 80; ++step) ASSERT_TRUE(copy_some_rows());
+  const std::vector<RestorableInterval> intervals = open_reader()->get_summary().intervals;
+  ASSERT_FALSE(intervals.empty());
+  EXPECT_EQ(intervals.back().max_version, version);
+  EXPECT_EQ(describe_result(open_reader()->verify_files(1)), "ok");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ArchivePropertyTest, testing::Range(0, 20));

@@ -1,0 +1,18 @@
+# An archive joined two histories
+
+**Found by** a model acting as tester (model-labelled), on real processes.
+
+**How it showed.** After `trust` on older disks, a restarted writer was refused only until the cluster's version passed the archive's. A restore then had a
+state that never existed.
+
+**Cause.** The writer compared only version numbers, which the cluster assigns again.
+
+**Fix.** Histories diverge only at a recovery election, which already had a random tag. The manifest stores the last tag with an epoch and a version, and the
+leader reports its recovery elections in a `VALIDATE` reply. `compare_history` requires that the next election after that tag adopted a log through the stored
+version and epoch. A running writer repeats the check after each reconnection or election, before it stores a page.
+
+**Tests.** `HistoryTest`, `test_abandoned_history_is_refused_and_a_reboot_is_not`, `test_running_writer_archives_nothing_of_another_history`. The simulator's
+archiver checks that tolerated faults cause no refusal.
+
+**Cost.** New fields that 0.3.0 ignores. A writer that has reconnected stores no page until a leader answers. What 0.3.0 wrote is still compared by version
+only, and a backup from before the last 16 recovery elections cannot be proved to be the cluster's own.
