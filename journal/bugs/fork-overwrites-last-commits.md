@@ -9,6 +9,8 @@
   of a returning member, an older copy of that disk has voted. The server now keeps those records, takes no others into its log or rows, and reports
   this in `status`, also after a restart. [undetected-forks.md](undetected-forks.md) shows that it cannot tell whether they were acknowledged, so the
   other servers continue, and the operator decides.
+  A disk that has voted itself is exempt: the election may have adopted a shorter log of a later epoch. The first version of this fix stopped such a
+  voter, which `SlowVoterWithLongerLogOfEarlierEpochReportsNoFork` shows.
 - **Test:** `MemberThatSavedNoLaterCommitReportsForkAndKeepsCommit`, `MemberThatSavedNoLaterCommitReportsForkAfterTrim`,
   `UncommittedRecordOfReturningOriginalStopsNoService`.
 - **Cost:** If one old copy has voted after a power loss, and its original returns with an uncommitted record, the operator must erase that disk. A

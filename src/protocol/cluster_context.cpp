@@ -77,15 +77,16 @@ void ClusterContext::set_undecided_records(const UndecidedRecords& records) {
   undecided_records_ = records;
 }
 
-// A recovery election adopts the longest log of its voters. If all members have voted and it lacks records of this
-// one, an older copy of this disk has voted, and the other voters may have been old copies too.
+// A recovery election adopts the longest log of its voters. If all members have voted, but not this disk, and it lacks
+// records of this disk, an older copy has voted. The other voters may have been old copies too.
 bool ClusterContext::detect_divergence(const proto::Topology& topology) {
   std::unique_lock lock(mutex_);
   const UndecidedRecords records = undecided_records_;
   lock.unlock();
   for (const proto::CommitPoint& point : topology.recovery_points()) {
     if (point.index() <= records.commit_index || point.index() > records.last_index ||
-        point.epoch() <= records.last_epoch || point.epoch() - records.last_epoch >= kAbsentMemberEpochGap) {
+        point.epoch() <= std::max(records.last_epoch, records.voted_epoch) ||
+        point.epoch() - records.last_epoch >= kAbsentMemberEpochGap) {
       continue;
     }
     record_divergence(fmt::format(

@@ -20,6 +20,7 @@ struct UndecidedRecords {
   std::uint64_t commit_index = 0;
   std::uint64_t last_index = 0;
   std::uint64_t last_epoch = 0;
+  std::uint64_t voted_epoch = 0;  // Of the last recovery election in which this disk has voted.
 };
 
 // What all loops and channels of one process know about their cluster. Thread-safe.

@@ -196,6 +196,7 @@ void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
   if (has_joined() && request.epoch() > state_.promised_epoch() &&
       request.observed_epoch() >= state_.promised_epoch()) {
     record_bindings(request);
+    report_undecided_records();
     promise_epoch(request.epoch(), request.holder());
   }
   if (!is_granted_to(request.epoch(), request.holder())) return send_status(id, request.request_id(), false, false);
@@ -471,10 +472,14 @@ Result<void> LogReplica::check_divergence(const proto::Topology& topology) {
 
 void LogReplica::report_undecided_records() const {
   const TopologyPtr topology = index_.find_topology(commit_index_);
-  const bool is_member = topology && contains_name(topology->log_members(), identity_.name);
-  const RecordHeader& last = index_.get_last();
-  identity_.context->set_undecided_records(is_member ? UndecidedRecords{commit_index_, last.index, last.epoch}
-                                                     : UndecidedRecords{});
+  if (!topology || !contains_name(topology->log_members(), identity_.name)) {
+    return identity_.context->set_undecided_records({});
+  }
+  UndecidedRecords records{commit_index_, index_.get_last().index, index_.get_last().epoch};
+  for (const proto::DiskBinding& binding : state_.bindings()) {
+    records.voted_epoch = std::max(records.voted_epoch, binding.epoch());
+  }
+  identity_.context->set_undecided_records(records);
 }
 
 TopologyPtr LogReplica::find_member_topology() const {

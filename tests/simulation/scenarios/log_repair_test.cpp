@@ -170,7 +170,8 @@ TEST_F(LogRepairTest, NewMemberCatchesUpBesideUnreadableRecord) {
   run_for(500ms);
   ASSERT_NE(get_log_status(0).damaged_index(), 0);
   replace_log_member(get_table(0), get_table(3));
-  EXPECT_LT(probe_counts["log_catch_up_started"], 5);
+  // The leader refuses the base after the unreadable record, or else the new member lacks retained records.
+  EXPECT_LT(get_log_status(3).base_index(), status.last_index() - 10);
 }
 
 }  // namespace

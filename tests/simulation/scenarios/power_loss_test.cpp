@@ -186,12 +186,29 @@ TEST_F(PowerLossTest, MemberStoresGenerationWithUncommittedChange) {
   EXPECT_EQ(get_monitor().get_log_status(get_table(0)).witness_record().log_generation(), generation + 1);
 }
 
-TEST_F(PowerLossTest, WitnessesPreventElectionByFormerMembers) {
+TEST_F(PowerLossTest, WitnessesExposeFormerMembersBesideEmptyDisk) {
   start_former_members();
   start_tables({5, 6, 7, 8});
   expect_no_leader("precede a change of the log members");
   start_tables({3, 4});
   EXPECT_EQ(read_item(), "confirmed");
+}
+
+// The former members do not know the added servers, so only the witnesses can expose them.
+TEST_F(PowerLossTest, WitnessesPreventElectionByFormerMembers) {
+  start_idle_cluster(5, 2);
+  skip_final_checks();
+  write_item("old");
+  run_for(1s);
+  const std::vector<DiskCopy> copies = copy_disks();
+  start_tables({5, 6});
+  run_for(3s);
+  for (const int index : {0, 1}) move_log(index, index + 5);
+  cut_power_after_commit(copies);
+  for (const int index : {0, 1, 2}) get_cluster().replace_disk(get_table(index), copies[index]);
+  start_tables({0, 1, 2, 3, 4});
+  start_nodes();
+  expect_no_leader("precede a change of the log members");
 }
 
 TEST_F(PowerLossTest, FormerMembersWithoutWitnessesElectNoLeader) {

@@ -292,6 +292,34 @@ TEST_F(RecoveryElectionTest, UncommittedRecordOfReturningOriginalStopsNoService)
   wait_until([&] { return get_monitor().get_log_status(get_table(2)).is_verified(); });
 }
 
+TEST_F(RecoveryElectionTest, SlowVoterWithLongerLogOfEarlierEpochReportsNoFork) {
+  start_with_item(3, 0);
+  for (const int index : {0, 1}) drop_records_to(get_table(index));
+  const Database database = connect_client(get_node());
+  std::vector<Future<Version>> commits;
+  for (int count = 0; count < 4; ++count) {
+    commits.push_back(set_value(database, "item", "uncommitted"));
+    run_for(20ms);
+  }
+  database.close();
+  const std::uint64_t last_index = get_monitor().get_log_status(get_table(2)).last_index();
+  kill_nodes();
+  kill_tables({2});
+  release_frames();
+  start_nodes();
+  ASSERT_EQ(read_item(), "old");
+  ASSERT_LT(get_monitor().get_commit_index(), last_index);
+
+  cut_all_power();
+  drop_records_to(get_table(2));
+  start_tables({0, 1, 2});
+  start_nodes();
+  write_item("confirmed");
+  run_for(1s);
+  release_frames();
+  EXPECT_EQ(get_monitor().get_log_status(get_table(2)).divergence_reason(), "");
+}
+
 TEST_F(RecoveryElectionTest, MemberThatMissedTrustedRecoveryDiscardsUncommittedRecord) {
   start_with_item(3, 0);
   for (const int index : {0, 1}) drop_records_to(get_table(index));
