@@ -220,7 +220,9 @@ class Reader final : public ArchiveReader {
       Lock lock(mutex_);
       const std::uint64_t removal_count = manifest_.get_removal_count();
       Result<T> result = read_files(lock);
-      if (result || is_final || result.error().code != ErrorCode::corruption) return result;
+      if (result || is_final) return result;
+      // On NFS, a file that is removed during a read gives ESTALE.
+      if (result.error().code != ErrorCode::corruption && result.error().code != ErrorCode::io_error) return result;
       if (!lock) lock.lock();
       RETURN_IF_ERROR(store_.load_updates());
       if (manifest_.get_removal_count() == removal_count) return result;

@@ -14,7 +14,7 @@ class MemoryTarget final : public Target {
 
   Result<std::string> read_object(const std::string& name, std::uint64_t offset, std::uint64_t max_bytes) override {
     const auto object = objects.find(name);
-    if (object == objects.end()) return make_error(ErrorCode::corruption, "{} is absent", name);
+    if (object == objects.end()) return make_error(absent_error_code, "{} is absent", name);
     return object->second.substr(std::min(offset, object->second.size()), max_bytes);
   }
 
@@ -38,6 +38,7 @@ class MemoryTarget final : public Target {
   }
 
   Result<void> remove_object(const std::string& name) override {
+    if (fails_removals) return make_error(ErrorCode::unavailable, "cannot remove {}", name);
     RETURN_IF_ERROR(inject_fault());
     objects.erase(name);
     return inject_fault();
@@ -46,6 +47,8 @@ class MemoryTarget final : public Target {
   std::string location = "memory";
   std::map<std::string, std::string> objects;
   bool detects_conflicts = true;
+  ErrorCode absent_error_code = ErrorCode::corruption;
+  bool fails_removals = false;
   std::size_t max_object_count = SIZE_MAX;
   // Called before and after each change.
   std::function<Result<void>()> inject_fault = [] { return Result<void>(); };

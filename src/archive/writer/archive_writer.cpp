@@ -236,8 +236,18 @@ Result<bool> ArchiveWriter::commit_removal(std::span<const BackupFilePtr> files,
   for (const BackupFilePtr& file : files) *update_.add_removed_files() = *file;
   RETURN_IF_ERROR(commit_update());
   lock.unlock();
-  for (const BackupFilePtr& file : files) RETURN_IF_ERROR(target_.remove_object(get_file_name(*file)));
+  unlisted_files_.insert(unlisted_files_.end(), files.begin(), files.end());
+  RETURN_IF_ERROR(remove_unlisted_files());
   return true;
+}
+
+Result<void> ArchiveWriter::remove_unlisted_files() {
+  Result<void> result;
+  std::erase_if(unlisted_files_, [&](const BackupFilePtr& file) {
+    if (result) result = target_.remove_object(get_file_name(*file));
+    return result.has_value();
+  });
+  return result;
 }
 
 Result<bool> ArchiveWriter::merge_log() {
@@ -264,6 +274,7 @@ Result<void> ArchiveWriter::create_reserve() {
 }
 
 Result<bool> ArchiveWriter::expire_files(std::uint64_t now_ms) {
+  RETURN_IF_ERROR(remove_unlisted_files());
   std::unique_lock lock(mutex_);
   const auto files = plan_expiry(store_.get_manifest(), policy_, now_ms, *update_.mutable_state());
   return files.empty() ? false : commit_removal(files, lock);

@@ -65,6 +65,7 @@ class ArchiveWriter {
  private:
   bool is_fenced(const WriterIdentity& identity) const;
   Result<void> claim_archive(const WriterIdentity& identity, const HistorySource& confirm_history);
+  Result<void> remove_unlisted_files();
   Result<void> store_claim(bool has_shorter_retention);
   Result<void> mark_damaged_files(std::span<const BackupFilePtr> files);
   // Fails unless the target still holds this archive, as a mount can change that.
@@ -79,6 +80,7 @@ class ArchiveWriter {
   HistoryGuard history_guard_;
   std::uint64_t epoch_ = 0;
   std::atomic<std::uint64_t> file_count_ = 0;
+  std::vector<BackupFilePtr> unlisted_files_;  // Their removal has not succeeded yet.
 
   mutable std::mutex mutex_;
   ManifestStore store_;

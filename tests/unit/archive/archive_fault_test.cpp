@@ -112,6 +112,25 @@ TEST_F(ArchiveFaultTest, OtherRangesAreRestorableAfterAnUncopiedImport) {
   EXPECT_EQ(lost_ranges, (std::vector<KeyRange>{{"a", "b"}}));
 }
 
+TEST_F(ArchiveFaultTest, ReadContinuesAfterAnIoErrorOfAMergedFile) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(30);
+  const std::unique_ptr<ArchiveReader> reader = open_reader();
+  ASSERT_TRUE(writer->merge_log().value());
+  target->absent_error_code = ErrorCode::io_error;
+  EXPECT_EQ(restore_rows(*reader, version), compute_rows(get_whole_key_space(), version));
+}
+
+TEST_F(ArchiveFaultTest, FailedRemovalsAreRepeated) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(30);
+  target->fails_removals = true;
+  EXPECT_THAT(describe_result(writer->merge_log()), StartsWith("unavailable"));
+  target->fails_removals = false;
+  ASSERT_TRUE(writer->expire_files(time_ms));
+  EXPECT_EQ(target->list_objects("", "")->size(), writer->inspect_manifest(&ArchiveManifest::list_files).size() + 1);
+}
+
 TEST_F(ArchiveFaultTest, ShorterRetentionFreesAFullTarget) {
   ASSERT_TRUE(start_archive());
   archive_writes(10);
