@@ -18,6 +18,7 @@ def run_chaos(directory, *arguments):
     assert process.returncode == 0, process.stdout + process.stderr
     report = json.loads(process.stdout)
     assert {promise["verdict"] for promise in report["promises"].values()} == {"held"}
+    assert report["owner_leases"] > 0
     assert list(directory.iterdir()) == []
     return report
 
@@ -72,6 +73,9 @@ def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
     merged = run_binary("chaos", "check", "--clock-uncertainty-ms", 50, *paths)
     assert merged.returncode == 0, merged.stdout
     downtime = run_binary("chaos", "check", "--json", "--downtime", 0, 1, "--downtime", 2, 4e9, *paths)
+    assert downtime.returncode == 3
+    assert json.loads(downtime.stdout)["errors"] == ["the history holds no evidence for P5 availability"]
+    assert run_binary("chaos", "check", "--clock-uncertainty-ms", 50, "--skip-availability", *paths).returncode == 0
     assert json.loads(downtime.stdout)["max_outage_ms"] == 0
     assert json.loads(downtime.stdout)["promises"]["P5"]["verdict"] == "not_checked"
     assert [entry["begin_unix_ms"] for entry in json.loads(downtime.stdout)["excluded_from_p5"]] == [0, 2000]
@@ -108,6 +112,7 @@ def test_recorder_observes_only_the_selected_tables(tmp_path):
         report = json.loads(run_binary("chaos", "check", "--json", tmp_path / name).stdout)
         assert report["observed_tables"] == expected_tables
         assert report["promises"]["P3"]["verdict"] == expected_verdict
+        assert report["passed"] == (expected_verdict == "held")
 
 
 @pytest.mark.parametrize(

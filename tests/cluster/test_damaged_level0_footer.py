@@ -1,12 +1,12 @@
 """One replica with a damaged footer in an older table of level 0 starts, and is rebuilt."""
 
 import signal
-import time
 from pathlib import Path
 
+from local_cluster import wait_until
 
-def restart_with_level0_tables(cluster):
-    """Returns the table server's exit code after each of three starts; None if it still runs after 2 s."""
+
+def test_replica_with_damaged_level0_footer_is_rebuilt(cluster):
     table = cluster.tables[0]
     database_path = Path(table.data_dir, "rows/newest")
 
@@ -26,14 +26,7 @@ def restart_with_level0_tables(cluster):
     # The store would otherwise repair the footer.
     for tail_path in database_path.glob("TAIL-*"):
         tail_path.unlink()
-    exit_codes = []
-    for _ in range(3):
-        table.start_if_stopped()
-        time.sleep(2)
-        exit_codes.append(table.child.poll())
-    return exit_codes
-
-
-def test_replica_with_damaged_level0_footer_is_rebuilt(cluster):
-    assert restart_with_level0_tables(cluster) == [None] * 3
+    table.start_if_stopped()
+    wait_until(lambda: not table.is_running() or cluster.get_table_status(table)["state"] == "serving", "the rebuild")
+    assert table.child.poll() is None
     cluster.check_recovery()

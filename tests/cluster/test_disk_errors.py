@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import itertools
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -15,6 +16,12 @@ from local_cluster import wait_until
 DISK_MEBIBYTES = 256
 
 
+def skip_unless_in_ci(reason):
+    if os.environ.get("CI") == "true":
+        pytest.fail(f"CI=true permits no skip: {reason}")
+    pytest.skip(reason)
+
+
 @pytest.fixture
 def small_disks(tmp_path_factory):
     """Three tmpfs file systems in a private mount namespace, which other processes reach through /proc."""
@@ -23,10 +30,10 @@ def small_disks(tmp_path_factory):
     command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh", *mount_points]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as holder:
         if (line := holder.stdout.readline()) != b"mounted\n":
-            pytest.skip(f"a private mount namespace is not permitted: {line.decode()}")
+            skip_unless_in_ci(f"a private mount namespace is not permitted: {line.decode()}")
         disks = [Path(f"/proc/{holder.pid}/root{path}") for path in mount_points]
         if subprocess.run(["dd", "if=/dev/null", f"of={disks[0]}/direct", "oflag=direct", "status=none"]).returncode:
-            pytest.skip("tmpfs supports O_DIRECT only from Linux 6.6")
+            skip_unless_in_ci("tmpfs supports O_DIRECT only from Linux 6.6")
         yield disks
 
 

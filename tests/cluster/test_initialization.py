@@ -8,6 +8,7 @@ import time
 
 import pytest
 from cluster_harness import BINARY, TIMEOUT, reserve_ports
+from local_cluster import wait_until
 
 CLUSTER_ID = "game:5f1c9a7e3b2d4c68"
 
@@ -38,6 +39,16 @@ def test_concurrent_commands_create_one_cluster(tmp_path, attempt):
         subprocess.run([BINARY, "wait", "--addresses", node_address, "--timeout", str(TIMEOUT)], check=True)
 
 
+def list_remote_ports(process):
+    sockets = set()
+    for entry in os.scandir(f"/proc/{process.pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            sockets.add(os.readlink(entry))
+    with open("/proc/net/tcp") as connections:
+        rows = [fields for fields in map(str.split, connections) if f"socket:[{fields[9]}]" in sockets]
+    return {int(fields[2].partition(":")[2], 16) for fields in rows}
+
+
 def test_servers_that_await_init_do_not_connect_to_each_other(tmp_path):
     with reserve_ports() as base_port, contextlib.ExitStack() as processes:
 
@@ -51,13 +62,11 @@ def test_servers_that_await_init_do_not_connect_to_each_other(tmp_path):
             return process
 
         tables = [start_table(index) for index in range(4)]
+        wait_until(
+            lambda: all(base_port in list_remote_ports(table) for table in tables[1:]), "connections to the seed"
+        )
         # Each server looks for further ones once in a second.
-        time.sleep(4)
-        sockets = set()
-        for entry in os.scandir(f"/proc/{tables[3].pid}/fd"):
-            with contextlib.suppress(FileNotFoundError):
-                sockets.add(os.readlink(entry))
-        with open("/proc/net/tcp") as connections:
-            rows = [fields for fields in map(str.split, connections) if f"socket:[{fields[9]}]" in sockets]
-        remote_ports = {int(fields[2].partition(":")[2], 16) for fields in rows}
-        assert rows and not remote_ports & {base_port + 1, base_port + 2}
+        deadline = time.monotonic() + 4
+        while time.monotonic() < deadline:
+            assert not list_remote_ports(tables[3]) & {base_port + 1, base_port + 2}
+            time.sleep(0.1)

@@ -11,6 +11,7 @@ import tillerkv
 # Nothing changes, so any timeout gives the same result.
 EXPIRING_TIMEOUT = 0.2
 LONG_TTL = 60.0
+FAILOVER_TTL = 1.0
 # For tests that outlast a TTL. A renewed lease survives a process that is descheduled for a second.
 SHORT_TTL = 3.0
 # C++ and Go yield whole batches.
@@ -228,12 +229,30 @@ def test_invalid_arguments_are_refused(db, other_lease, client_id):
             call()
 
 
+def wait_and_measure_pause(future):
+    """Returns the longest time in seconds for which this process did not run until `future` was done."""
+    max_pause, last_time = 0, time.monotonic()
+    while not future.done():
+        concurrent.futures.wait([future], 0.01)
+        previous_time, last_time = last_time, time.monotonic()
+        max_pause = max(max_pause, last_time - previous_time)
+    return max_pause
+
+
 def test_lease_and_session_outlive_the_leader_and_their_node(connect, disposable_cluster, client_id):
-    leader = disposable_cluster.get_leader_address()
-    db = connect(f"{leader},{disposable_cluster.addresses}")
-    lease = db.open_lease(client_id, ttl=SHORT_TTL)
-    session = db.open_session(client_id, cache_ranges=[(b"a", b"z")], lease=lease)
-    disposable_cluster.send_signal([leader], signal.SIGKILL)
-    with pytest.raises(tillerkv.RequestTimeoutError):
-        lease.wait_until_ended(2 * SHORT_TTL)
-    set_value(session, b"key")
+    def kill_leader_of_lease():
+        leader = disposable_cluster.get_leader_address()
+        db = connect(f"{leader},{disposable_cluster.addresses}")
+        lease = db.open_lease(client_id, ttl=FAILOVER_TTL)
+        session = db.open_session(client_id, cache_ranges=[(b"a", b"z")], lease=lease)
+        disposable_cluster.send_signal([leader], signal.SIGKILL)
+        with pytest.raises(tillerkv.RequestTimeoutError):
+            lease.wait_until_ended(2 * FAILOVER_TTL)
+        set_value(session, b"key")
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        attempt = executor.submit(kill_leader_of_lease)
+        # A client that is paused for this long may lose its lease. The remaining two nodes permit one more attempt.
+        if wait_and_measure_pause(attempt) > FAILOVER_TTL / 2 and attempt.exception():
+            attempt = executor.submit(kill_leader_of_lease)
+        attempt.result()

@@ -45,9 +45,9 @@ def count_staged_files(cluster):
 
 
 @contextlib.contextmanager
-def start_slow_import(cluster, *arguments):
+def start_slow_import(cluster, *arguments, mebibytes_per_second=12):
     """Yields the process once it has staged some rows."""
-    command = cluster.build_command("import", *arguments, "--max-mib-per-second", 12, "--threads", 1)
+    command = cluster.build_command("import", *arguments, "--max-mib-per-second", mebibytes_per_second, "--threads", 1)
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         try:
             assert any(" staged " in line for line in process.stderr)
@@ -214,9 +214,13 @@ def test_last_part_publishes_unless_a_key_repeats(cluster, tmp_path):
     assert read_prefix(cluster, b"parts/") == sorted(rows)
 
 
-def test_abort_frees_the_range_and_the_files(cluster, large_input):
-    with start_slow_import(cluster, "--prefix", "large/", large_input[0]) as process:
-        process.send_signal(signal.SIGSTOP)
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_abort_frees_the_range_and_the_files(cluster, large_input, is_paused):
+    # At 2 MiB/s, the running importer needs 30 s, so it cannot finish before the abort.
+    rate = 12 if is_paused else 2
+    with start_slow_import(cluster, "--prefix", "large/", large_input[0], mebibytes_per_second=rate) as process:
+        if is_paused:
+            process.send_signal(signal.SIGSTOP)
         with tillerkv.connect(cluster.addresses) as db, pytest.raises(tillerkv.RangeReservedError, match="import"):
             write_rows(db, [(b"large/key", b"")])
         assert count_staged_files(cluster) > 0

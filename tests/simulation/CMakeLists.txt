@@ -18,6 +18,9 @@ endif()
 add_test(NAME simulation_seeds COMMAND simulator --count ${seed_count})
 math(EXPR zone_seed_count "${seed_count} / 10")
 add_test(NAME simulation_zone_seeds COMMAND simulator --zones --count ${zone_seed_count})
+math(EXPR control_seed_count "${seed_count} / 5")
+add_test(NAME simulation_actor_seeds COMMAND simulator --actors --count ${control_seed_count})
+add_test(NAME simulation_wrong_suspicion_seeds COMMAND simulator --wrong-suspicions --count ${control_seed_count})
 # Two processes have different addresses and hash seeds, and they run different seeds before the compared ones.
 add_test(NAME simulation_replay COMMAND bash -c "
   set -euo pipefail
@@ -25,7 +28,7 @@ add_test(NAME simulation_replay COMMAND bash -c "
   second=$(\"$0\" --hashes --seed 3 --count 10 --jobs 2 | grep hash | sort)
   diff <(echo \"$first\") <(echo \"$second\")" $<TARGET_FILE:simulator>)
 
-# Each test passes only if a check fails without the safeguard.
+# Each test passes only if a check fails without the safeguard, in a seed that passes with it.
 foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_after_gap
                   copy_differing_rows durable_abort fence gap_conflicts
                   replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version

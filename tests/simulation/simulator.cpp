@@ -52,6 +52,7 @@ struct SharedState {
   std::atomic<std::uint64_t> finished_count;
   std::atomic<std::uint64_t> violation_count;
   std::atomic<std::uint64_t> no_progress_count;
+  std::atomic<std::uint64_t> violating_seed;
 };
 
 template <typename T>
@@ -89,6 +90,8 @@ class SeedRunner {
                shared_.violation_count > 0 ? "detected" : "NOT detected");
     return shared_.violation_count > 0 ? 0 : 1;
   }
+
+  std::uint64_t get_violating_seed() const { return shared_.violating_seed; }
 
  private:
   bool should_stop() const {
@@ -134,6 +137,7 @@ class SeedRunner {
   // A range of seeds gets one line for each failure; the replay of one seed gets the details.
   void report_failure(std::uint64_t seed, bool is_violation, std::string_view message) {
     ++(is_violation ? shared_.violation_count : shared_.no_progress_count);
+    if (is_violation) shared_.violating_seed = seed;
     fmt::print("seed {} FAILED: {}\n", seed,
                options_.seed_count == 1 ? message : message.substr(0, message.find('\n')));
   }
@@ -186,7 +190,8 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failures, "Start no seed after this many failures")
       ->capture_default_str();
   app.add_option("--max-seconds", options.max_seconds, "Start no seed after this time");
-  app.add_option("--disable-safeguard", disabled_safeguard, "Omit a safety rule, and succeed only if a check fails");
+  app.add_option("--disable-safeguard", disabled_safeguard,
+                 "Omit a safety rule, and succeed only if a seed fails that passes with it");
   app.add_flag("--actors", options.focus.has_actors, "Run mostly cached sessions in every seed");
   app.add_flag("--zones", options.focus.has_zone_faults, "Fail one whole zone at a time in every seed");
   app.add_flag("--owner-leases", options.focus.has_owner_leases, "Run engines with owner leases in every seed");
@@ -200,5 +205,11 @@ int main(int argc, char** argv) {
   if (!disabled_safeguard.empty() && app.count("--max-failures") == 0) options.max_failures = 1;
   CHECK(std::setvbuf(stdout, nullptr, _IOLBF, 0) == 0);
   simulation::enable_logging(options.verbosity);
-  return simulation::SeedRunner(options).run_seeds();
+  simulation::SeedRunner runner(options);
+  const int exit_code = runner.run_seeds();
+  if (disabled_safeguard.empty() || exit_code != 0) return exit_code;
+  // The violation proves nothing about the safeguard if its seed also fails with it.
+  fmt::print("control: seed {} with all safeguards\n", runner.get_violating_seed());
+  disabled_safeguard.clear();
+  return simulation::SeedRunner({.first_seed = runner.get_violating_seed(), .focus = options.focus}).run_seeds();
 }

@@ -41,6 +41,7 @@
 #include <limits>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "checker/history/history.h"
@@ -68,6 +69,9 @@ struct CheckOptions {
   Time min_conflict_history = 0;
   // No owner lease may end while its holder renews it. That requires that no client is paused or cut off.
   bool expects_healthy_leases = false;
+  // The begin and end of each interval in which a leader's fast clock shortened the TTLs. Any lease that existed in one
+  // may expire.
+  std::vector<std::pair<Time, Time>> fast_clock_intervals = {};
 };
 
 struct Verdict {
@@ -102,8 +106,9 @@ struct Report {
   std::uint64_t unknown_count = 0;      // Commit calls that returned an unknown outcome.
   std::uint64_t cached_call_count = 0;  // Calls of cached sessions that took effect, also read-only ones.
   std::uint64_t feed_change_count = 0;  // Changes of feeds that equal their commits.
-  std::uint64_t epoch_count = 0;        // Distinct epochs in the committed log.
-  std::vector<Outage> outages;          // Ascending by `begin`; filled if checks_availability is set.
+  std::uint64_t owner_lease_count = 0;
+  std::uint64_t epoch_count = 0;  // Distinct epochs in the committed log.
+  std::vector<Outage> outages;    // Ascending by `begin`; filled if checks_availability is set.
   std::vector<Exclusion> exclusions;
 
   Verdict& get_verdict(Promise promise) { return verdicts[static_cast<std::size_t>(promise)]; }

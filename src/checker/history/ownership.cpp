@@ -1,5 +1,6 @@
 // Checks owner leases (I16). A lease may expire at any time, so each check needs evidence that it was live or had
 // ended.
+#include <algorithm>
 #include <map>
 
 #include "checker/history/findings.h"
@@ -11,6 +12,7 @@ namespace {
 constexpr Time kNever = std::numeric_limits<Time>::max();
 
 struct LeaseEvidence {
+  Time first_live_time = kNever;  // At or before its opening.
   Time last_live_time = std::numeric_limits<Time>::min();
   std::string last_live_label;
   Time first_end_time = kNever;
@@ -37,7 +39,8 @@ class OwnershipChecker {
   }
 
   // O1, O6 and O7.
-  void check_ends(bool expects_healthy_leases) {
+  void check_ends(const CheckOptions& options) {
+    report_.owner_lease_count = leases_.size();
     for (const auto& [lease_id, lease] : leases_) {
       count_check(report_, Promise::exactly_once);
       if (is_live_after(lease_id, lease.first_end_time)) {
@@ -46,7 +49,11 @@ class OwnershipChecker {
                       ", but was live after time_ns=", lease.last_live_time, " for ", lease.last_live_label);
       }
       // Nobody renews a lease whose opening has failed.
-      if (!expects_healthy_leases || lease.last_live_label.empty()) continue;
+      if (!options.expects_healthy_leases || lease.last_live_label.empty()) continue;
+      const auto overlaps_lease = [&](const std::pair<Time, Time>& interval) {
+        return lease.first_live_time <= interval.second && interval.first <= lease.first_end_time;
+      };
+      if (std::ranges::any_of(options.fast_clock_intervals, overlaps_lease)) continue;
       count_check(report_, Promise::availability);
       if (lease.first_end_time < lease.first_cause_time - history_.clock_uncertainty) {
         add_violation(report_, Promise::availability, "lease ", lease_id,
@@ -85,6 +92,7 @@ class OwnershipChecker {
     if (fact.kind == LeaseFact::Kind::may_end) lease.first_cause_time = std::min(lease.first_cause_time, fact.time);
     if (fact.kind == LeaseFact::Kind::has_ended) lease.first_end_time = std::min(lease.first_end_time, fact.time);
     if (fact.kind == LeaseFact::Kind::may_release) release_times_.emplace(fact.session_id, fact.time);
+    if (fact.kind == LeaseFact::Kind::is_live) lease.first_live_time = std::min(lease.first_live_time, fact.time);
     if (fact.kind == LeaseFact::Kind::is_live && fact.time > lease.last_live_time) {
       lease.last_live_time = fact.time;
       lease.last_live_label = fact.label;
@@ -124,7 +132,7 @@ std::set<const Event*> check_ownership(const History& history, const Decisions& 
   if (history.lease_facts.empty()) return {};
   OwnershipChecker checker(history, report);
   checker.collect_evidence(decisions);
-  checker.check_ends(options.expects_healthy_leases);
+  checker.check_ends(options);
   checker.check_claims();
   return checker.find_explained_fences();
 }

@@ -13,10 +13,10 @@ constexpr std::uint64_t kSequencesPerClientId = 32;
 
 }  // namespace
 
+Future<void> Actions::run_engine_group() { return run_engines(recorder_, game_, options_, create_client_id()); }
+
 Future<void> Actions::execute_random_action() {
-  if (options_.engine_percent != 0 && recorder_.draw_below(100) < options_.engine_percent) {
-    return run_engines(recorder_, game_, options_, create_client_id());
-  }
+  if (options_.engine_percent != 0 && recorder_.draw_below(100) < options_.engine_percent) return run_engine_group();
   if (recorder_.draw_below(100) < options_.actor_percent)
     return run_actor(recorder_, game_, options_, create_client_id());
   if (options_.watch_percent != 0 && recorder_.draw_below(100) < options_.watch_percent) return watch_counter();

@@ -13,6 +13,7 @@ class Actions {
 
   Future<void> execute_random_action();
   Future<void> read_leaderless_snapshot();
+  Future<void> run_engine_group();
 
  private:
   Future<void> execute_transaction(const Source& source);

@@ -14,6 +14,7 @@ constexpr Duration kMinTimerDelay = 200us;
 constexpr Duration kMaxArrivalLag = 100ms;
 constexpr Duration kMaxPollDelay = 50ms;
 constexpr double kFeedStartsPerSecond = 50;
+constexpr double kEngineGroupStartsPerSecond = 10;
 
 // Starts actions at random times with a given mean rate.
 class ArrivalProcess {
@@ -71,7 +72,9 @@ class Workload::Implementation {
         import_arrivals_(loop, options_.imports_per_second, /*max_concurrency=*/1,
                          [this] { return run_import(recorder_, options_); }),
         feed_arrivals_(loop, options_.feed_count > 0 ? kFeedStartsPerSecond : 0, options_.feed_count,
-                       [this] { return run_feed(recorder_, options_, game_.draw_feed_range()); }) {
+                       [this] { return run_feed(recorder_, options_, game_.draw_feed_range()); }),
+        engine_arrivals_(loop, options_.engine_group_count > 0 ? kEngineGroupStartsPerSecond : 0,
+                         options_.engine_group_count, [this] { return actions_.run_engine_group(); }) {
     if (!options_.get_time) options_.get_time = [&loop] { return loop.get_time().time_since_epoch().count(); };
   }
 
@@ -80,6 +83,7 @@ class Workload::Implementation {
     snapshot_arrivals_.start_arrivals();
     import_arrivals_.start_arrivals();
     feed_arrivals_.start_arrivals();
+    engine_arrivals_.start_arrivals();
   }
 
   Future<void> stop_actions(Duration timeout) {
@@ -87,6 +91,7 @@ class Workload::Implementation {
     snapshot_arrivals_.stop_arrivals();
     import_arrivals_.stop_arrivals();
     feed_arrivals_.stop_arrivals();
+    engine_arrivals_.stop_arrivals();
     recorder_.set_deadline(loop_.get_time() + timeout);
     while (get_active_count() > 0 && !recorder_.is_expired()) co_await recorder_.sleep_up_to(kMaxPollDelay);
     if (const std::optional<Error>& error = recorder_.get_unexpected_error()) co_return std::unexpected(*error);
@@ -113,7 +118,8 @@ class Workload::Implementation {
  private:
   std::size_t get_active_count() const {
     return action_arrivals_.get_active_count() + snapshot_arrivals_.get_active_count() +
-           import_arrivals_.get_active_count() + feed_arrivals_.get_active_count();
+           import_arrivals_.get_active_count() + feed_arrivals_.get_active_count() +
+           engine_arrivals_.get_active_count();
   }
 
   EventLoop& loop_;
@@ -125,6 +131,7 @@ class Workload::Implementation {
   ArrivalProcess snapshot_arrivals_;
   ArrivalProcess import_arrivals_;
   ArrivalProcess feed_arrivals_;
+  ArrivalProcess engine_arrivals_;
 };
 
 Workload::Workload(EventLoop& loop, std::vector<Database> databases, WorkloadOptions options, History& history)

@@ -27,6 +27,9 @@ struct WorkloadOptions {
   std::uint64_t watch_percent = 0;
   // The share of actions that run several engines with owner leases.
   std::uint64_t engine_percent = 0;
+  // The number of such groups of engines that run at a time in addition. Each watches all leases, so a share of a high
+  // rate would cause a quadratic load.
+  std::size_t engine_group_count = 0;
   // At most one import runs at a time.
   double imports_per_second = 0;
   // The number of change feeds that run at a time.

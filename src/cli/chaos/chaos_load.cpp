@@ -125,6 +125,7 @@ Result<void> RecordedLoad::finish_load(checker::History& history) {
   stop_workers();
   for (Worker& worker : workers_) {
     std::ranges::move(worker.history.feed_batches, std::back_inserter(history.feed_batches));
+    std::ranges::move(worker.history.lease_facts, std::back_inserter(history.lease_facts));
     for (auto& events = worker.history.events; !events.empty(); events.pop_front()) {
       history.events.push_back(std::move(events.front()));
     }

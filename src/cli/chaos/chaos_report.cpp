@@ -1,6 +1,7 @@
 #include "cli/chaos/chaos_report.h"
 
 #include <cmath>
+#include <utility>
 
 #include "common/keys.h"
 
@@ -58,6 +59,18 @@ Json describe_faults(const ChaosResult& result) {
 
 }  // namespace
 
+std::vector<std::string> ChaosResult::list_errors() const {
+  std::vector<std::string> messages = errors;
+  if (report.commit_count == 0) messages.emplace_back("the history holds no commit");
+  for (std::size_t index = 0; index < checker::kPromiseCount; ++index) {
+    const checker::Verdict& verdict = report.verdicts[index];
+    const bool is_skipped = skips_availability && index == std::to_underlying(checker::Promise::availability);
+    if (is_skipped || verdict.check_count + verdict.violation_count > 0) continue;
+    messages.push_back(fmt::format("the history holds no evidence for {}", checker::kPromiseNames[index]));
+  }
+  return messages;
+}
+
 ExitCode print_chaos_result(const ChaosResult& result, bool is_json) {
   const checker::Report& report = result.report;
   checker::Time max_outage = 0;
@@ -70,6 +83,7 @@ ExitCode print_chaos_result(const ChaosResult& result, bool is_json) {
   summary.update({{"commits", report.commit_count},
                   {"cached_calls", report.cached_call_count},
                   {"feed_changes", report.feed_change_count},
+                  {"owner_leases", report.owner_lease_count},
                   {"rejections", report.rejection_count},
                   {"unknown_outcomes", report.unknown_count},
                   {"operations", report.operation_count},
@@ -88,11 +102,11 @@ ExitCode print_chaos_result(const ChaosResult& result, bool is_json) {
                         fault.at("median_outage_ms").get<double>(), fault.at("max_outage_ms").get<double>());
   }
   text += "\n" + checker::format_verdicts(report);
-  for (const std::string& error : result.errors) text += fmt::format("error: {}\n", escape_bytes(error));
-  if (report.commit_count == 0) text += "error: the history holds no commit\n";
+  for (const std::string& error : result.list_errors()) text += fmt::format("error: {}\n", escape_bytes(error));
   text += result.has_passed() ? "PASSED" : "FAILED";
 
-  Json json = {{"passed", result.has_passed()}, {"promises", describe_promises(report)}, {"errors", result.errors}};
+  Json json = {
+      {"passed", result.has_passed()}, {"promises", describe_promises(report)}, {"errors", result.list_errors()}};
   json.update(summary);
   json["faults"] = faults;
   print_result(is_json, json, text);

@@ -17,8 +17,11 @@ struct ChaosResult {
   std::vector<std::string> errors;
   // Further fields of the output, such as the seed.
   Json details = Json::object();
+  bool skips_availability = false;
 
-  bool has_passed() const { return !report.has_violation() && errors.empty() && report.commit_count > 0; }
+  // Returns `errors`, and one message for each promise about which the history says nothing.
+  std::vector<std::string> list_errors() const;
+  bool has_passed() const { return !report.has_violation() && list_errors().empty(); }
 };
 
 ExitCode print_chaos_result(const ChaosResult& result, bool is_json);

@@ -12,6 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kProgressInterval = 10s;
+constexpr std::size_t kEngineGroupCount = 4;
 
 Result<std::vector<std::string>> select_fault_kinds(const LocalRunArguments& arguments) {
   std::vector<std::string> kinds = arguments.fault_kinds.empty() ? FaultInjector::list_kinds() : arguments.fault_kinds;
@@ -101,6 +102,8 @@ Result<ChaosResult> run_local_chaos(LocalRunArguments arguments) {
   // The short retention makes garbage collection run within a short run.
   std::vector<std::string>& table_arguments = arguments.cluster.table_arguments;
   table_arguments.insert(table_arguments.begin(), {"--marker-dir", directory, "--version-retention", "20"});
+  // `chaos record` opens no owner lease, because the engines of its cluster would adopt the actors of ended ones.
+  arguments.load.workload.engine_group_count = kEngineGroupCount;
   print_diagnostic(fmt::format("--seed {}; data and logs are in {}", arguments.seed, directory));
 
   checker::History history;

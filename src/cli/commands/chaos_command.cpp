@@ -137,7 +137,8 @@ Result<ExitCode> run_check(const CheckArguments& arguments, bool is_json) {
   return print_chaos_result({.report = checker::check_history(history, options),
                              .errors = history.errors,
                              .details = {{"clock_uncertainty_ms", to_milliseconds(arguments.clock_uncertainty)},
-                                         {"observed_tables", observed_tables}}},
+                                         {"observed_tables", observed_tables}},
+                             .skips_availability = arguments.skips_availability},
                             is_json);
 }
 

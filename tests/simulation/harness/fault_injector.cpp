@@ -160,10 +160,6 @@ void FaultInjector::arm_trigger(bool is_election_only) {
 }
 
 FrameAction FaultInjector::filter_frame(const SimulatedFrame& frame) {
-  if (frame.get_type() == proto::Message::kAppendRequest) {
-    const Machine* sender = cluster_.find_machine(frame.source_address);
-    if (sender && !sender->is_table) max_leader_clock_rate_ = std::max(max_leader_clock_rate_, sender->clock_rate);
-  }
   if (trigger_ && trigger_(frame) && random_.draw_bool(0.6)) {
     trigger_ = nullptr;
     Machine* machine = cluster_.find_machine(random_.draw_bool(0.5) ? frame.source_address : frame.target_address);

@@ -21,7 +21,6 @@ class FaultInjector {
   void remove_faults();
   // Must decide every frame.
   FrameAction filter_frame(const SimulatedFrame& frame);
-  double get_max_leader_clock_rate() const { return max_leader_clock_rate_; }
 
  private:
   enum class Target { any, node, table };
@@ -120,7 +119,6 @@ class FaultInjector {
   double election_trigger_probability_;
   double burst_probability_;
 
-  double max_leader_clock_rate_ = 1;
   bool is_active_ = false;
   std::uint64_t fault_count_ = 0;
   std::map<std::uint64_t, Task> removal_tasks_;

@@ -85,10 +85,10 @@ Future<void> SimulatedArchiver::run_step() {
     writer_ = std::make_unique<ArchiveWriter>(*target_, policy_);
     CHECK(writer_->open_archive({.writer_id = 1}, [&] { return history; }) && writer_->remove_orphaned_files());
   }
-  if (is_last_step) {
-    AWAIT_OR_RETURN(rows, read_rows(get_whole_key_space(), version));
-    final_rows_ = std::move(rows);
-    final_version_ = version;
+  if (is_last_step || loop_.draw_random() % 4 == 0) {
+    Result<std::string> rows = co_await read_rows(get_whole_key_space(), version);
+    if (is_last_step) CO_RETURN_IF_ERROR(rows);
+    if (rows) cluster_rows_[version] = std::move(*rows);
   }
   while (get_last_version() < version) CO_RETURN_IF_ERROR(co_await archive_log());
   const proto::ArchiveState state = writer_->inspect_manifest(&ArchiveManifest::get_state);
@@ -115,10 +115,13 @@ void SimulatedArchiver::start_step() {
 Result<void> SimulatedArchiver::record_restores(checker::History& history) {
   auto reader = ArchiveReader::open_archive(target_);
   RETURN_IF_ERROR(reader);
-  std::vector<Version> versions{final_version_};
+  std::vector<Version> versions{cluster_rows_.rbegin()->first};
   std::mt19937_64 random(stop_time_);
   for (const auto& [min_version, max_version, min_time_ms, max_time_ms] : (*reader)->get_summary().intervals) {
     versions.insert(versions.end(), {min_version, max_version});
+    for (const auto& [version, rows] : cluster_rows_) {
+      if (min_version <= version && version <= max_version) versions.push_back(version);
+    }
     for (int count = 0; count < 8; ++count)
       versions.push_back(min_version + random() % (max_version - min_version + 1));
   }
@@ -133,7 +136,8 @@ Result<void> SimulatedArchiver::record_restores(checker::History& history) {
           if (key < read.end) read.rows.emplace_back(key, value);
           return Result<void>();
         }));
-    if (version == final_version_ && rows != final_rows_) {
+    if (const auto expected = cluster_rows_.find(version);
+        expected != cluster_rows_.end() && rows != expected->second) {
       return make_error(ErrorCode::corruption, "the archive differs from the cluster at version {}", version);
     }
     checker::Event event{.kind = checker::EventKind::leaderless_snapshot,

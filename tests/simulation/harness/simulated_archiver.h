@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "archive/writer/log_receiver.h"
 #include "checker/history/history.h"
 #include "runtime/event_loop.h"
@@ -17,8 +19,8 @@ class SimulatedArchiver {
   void start_step();
   void request_stop() { is_stopping_ = true; }
   bool has_stopped() const { return has_stopped_; }
-  // Adds restores of random versions to `history`, as reads at those versions. Fails if the newest version, with its
-  // system rows, differs from the cluster.
+  // Adds restores of random versions to `history`, as reads at those versions. Fails if the newest version or a sampled
+  // one, with its queues and system rows, differs from the cluster.
   Result<void> record_restores(checker::History& history);
 
  private:
@@ -36,8 +38,7 @@ class SimulatedArchiver {
   std::unique_ptr<ArchiveWriter> writer_;
   bool is_stopping_ = false;
   bool has_stopped_ = false;
-  Version final_version_ = 0;
-  std::string final_rows_;
+  std::map<Version, std::string> cluster_rows_;  // All rows at some versions. The last is the final one.
   checker::Time stop_time_ = 0;
   std::unique_ptr<Timer> timer_;
 };

@@ -1,5 +1,7 @@
 #include "tests/simulation/harness/simulation.h"
 
+#include <set>
+
 #include "client/client_factory.h"
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
@@ -153,17 +155,45 @@ Result<void> Simulation::check_history(const checker::CheckOptions& checks, bool
 
 namespace {
 
+// Records the intervals from an append of a node with a fast clock until that clock slows down.
+class FastClockRecorder {
+ public:
+  explicit FastClockRecorder(Simulation& simulation) : simulation_(simulation) {}
+
+  void observe_frame(const SimulatedFrame& frame) {
+    if (!fast_leaders_.empty()) intervals_.back().second = simulation_.get_history_time();
+    std::erase_if(fast_leaders_, [](const Machine* node) { return node->clock_rate < kMinFastRate; });
+    if (frame.get_type() != proto::Message::kAppendRequest) return;
+    const Machine* sender = simulation_.get_cluster().find_machine(frame.source_address);
+    if (!sender || sender->is_table || sender->clock_rate < kMinFastRate) return;
+    if (fast_leaders_.empty()) intervals_.emplace_back(simulation_.get_history_time(), simulation_.get_history_time());
+    fast_leaders_.insert(sender);
+  }
+  const auto& get_intervals() const { return intervals_; }
+
+ private:
+  // The leader's clock measures a TTL. A client whose two nodes fail needs two fifths of a true TTL to use others.
+  static constexpr double kMinFastRate = 2.5;
+
+  Simulation& simulation_;
+  std::set<const Machine*> fast_leaders_;
+  std::vector<std::pair<checker::Time, checker::Time>> intervals_;
+};
+
 Result<void> run_random_faults(Simulation& simulation) {
   SimulatedScheduler& scheduler = simulation.get_scheduler();
   SimulatedRandom& random = scheduler.get_random();
   FaultInjector injector(simulation.get_network(), simulation.get_cluster(), simulation.get_monitor());
-  simulation.set_filter([&](const SimulatedFrame& frame) { return injector.filter_frame(frame); });
+  FastClockRecorder fast_clocks(simulation);
+  simulation.set_filter([&](const SimulatedFrame& frame) {
+    fast_clocks.observe_frame(frame);
+    return injector.filter_frame(frame);
+  });
   scheduler.run_for(random.draw_duration(0ms, 300ms));
   injector.start_faults();
   scheduler.run_for(simulation.get_cluster().get_options().fault_duration);
   injector.remove_faults();
-  // The leader's clock measures a TTL. A client whose two nodes fail needs two fifths of a true TTL to use others.
-  return simulation.finish_run({.expects_healthy_leases = injector.get_max_leader_clock_rate() < 2.5});
+  return simulation.finish_run({.expects_healthy_leases = true, .fast_clock_intervals = fast_clocks.get_intervals()});
 }
 
 Result<void> run_availability_check(Simulation& simulation, bool has_zone_faults) {

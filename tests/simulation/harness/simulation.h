@@ -47,6 +47,7 @@ class Simulation {
   SimulatedNetwork& get_network() { return network_; }
   SimulatedCluster& get_cluster() { return cluster_; }
   ClusterMonitor& get_monitor() { return monitor_; }
+  checker::Time get_history_time() const { return client_loop_.get_time().time_since_epoch().count(); }
   std::uint64_t get_commit_count() const { return workload_->get_commit_count(); }
 
  private:

@@ -96,20 +96,6 @@ bool has_draining_server(const proto::Topology& topology, const std::string& zon
       topology.servers(), [&](const proto::Server& server) { return server.zone() == zone && server.is_draining(); });
 }
 
-// A rebuilt replica lacks older versions for one retention period. Until then, it is no spare for reads at them.
-bool has_redundant_history(Simulation& simulation) {
-  const ClusterMonitor& monitor = simulation.get_monitor();
-  return std::ranges::all_of(monitor.get_topology().shards(), [&](const proto::Shard& shard) {
-    const auto has_history = [&](const proto::ShardReport& report) {
-      return report.begin() <= shard.begin() && shard.begin() < report.end() && report.has_full_history();
-    };
-    return std::ranges::count_if(shard.replicas(), [&](const std::string& name) {
-             return std::ranges::any_of(monitor.get_shard_status(*simulation.get_cluster().find_machine(name)).shards(),
-                                        has_history);
-           }) >= 2;
-  });
-}
-
 // Waits until the loss of another zone is tolerated.
 Result<void> wait_for_repair(Simulation& simulation, const std::string& drained_zone) {
   const proto::Topology& topology = simulation.get_monitor().get_topology();
@@ -118,7 +104,7 @@ Result<void> wait_for_repair(Simulation& simulation, const std::string& drained_
     return drained_zone.empty() || (!has_draining_server(topology, drained_zone) && topology.log_learners().empty() &&
                                     check_zone_placement(topology));
   };
-  while (!is_placement_repaired() || !has_redundant_history(simulation)) {
+  while (!is_placement_repaired()) {
     if (simulation.get_scheduler().get_time() >= deadline) {
       return make_error(kNoProgress, "no progress: the repair after a zone fault\n{}",
                         simulation.get_monitor().describe_tables());

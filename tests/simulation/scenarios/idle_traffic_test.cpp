@@ -38,14 +38,20 @@ TEST_F(IdleTrafficTest, ServerReportsRarelyUntilNextCommit) {
 }
 
 TEST_F(IdleTrafficTest, ServersThatAwaitTopologyTogetherJoinWithoutConnectingToEachOther) {
+  int seed_frame_count = 0;
   const auto is_between_spares = [&](const SimulatedFrame& frame) {
     const auto is_spare = [&](const std::string& address) {
       const Machine* machine = get_cluster().find_machine(address);
       return machine && machine->is_table && !contains_name(get_monitor().get_topology().log_members(), machine->name);
     };
-    return frame.service == Service::log && is_spare(frame.source_address) && is_spare(frame.target_address) &&
-           frame.source_address != frame.target_address && frame.source_address != get_table(3).address &&
-           frame.target_address != get_table(3).address;
+    if (frame.service != Service::log || !is_spare(frame.source_address) || !is_spare(frame.target_address) ||
+        frame.source_address == frame.target_address) {
+      return false;
+    }
+    const bool involves_seed =
+        frame.source_address == get_table(3).address || frame.target_address == get_table(3).address;
+    seed_frame_count += involves_seed;
+    return !involves_seed;
   };
   // Until the partition heals, they reach only the seed table 3, which has no topology either.
   for (int index = 3; index < 9; ++index) {
@@ -55,6 +61,7 @@ TEST_F(IdleTrafficTest, ServersThatAwaitTopologyTogetherJoinWithoutConnectingToE
     get_cluster().start_process(get_table(index));
   }
   EXPECT_EQ(count_frames(4s, is_between_spares), 0);
+  ASSERT_GT(seed_frame_count, 0);
   get_network().heal_partitions();
   run_for(8s);
   EXPECT_EQ(get_monitor().get_topology().servers_size(), 9);

@@ -61,11 +61,19 @@ class LogRelayTest : public Scenario {
   std::map<std::string, std::size_t> sent_bytes_;  // Of appends with records, by sender.
 };
 
-// Compares highest latencies. With random syncs, those depend on the sample and on the number of members.
-class LogRelayLatencyTest : public LogRelayTest {
+// Compares highest latencies. Random syncs make two samples differ by up to their spread, which would hide a part of a
+// network hop, so each test also runs with syncs of a fixed duration.
+class LogRelayLatencyTest : public LogRelayTest, public testing::WithParamInterface<bool> {
  protected:
-  LogRelayLatencyTest() { options.sync_latency = {.minimum = 500us, .maximum = 500us}; }
+  LogRelayLatencyTest() {
+    if (!GetParam()) options.sync_latency = {.minimum = 500us, .maximum = 500us};
+  }
+
+  Duration get_sync_spread() const { return options.sync_latency.maximum - options.sync_latency.minimum; }
 };
+
+INSTANTIATE_TEST_SUITE_P(Syncs, LogRelayLatencyTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Random" : "Fixed"; });
 
 TEST_F(LogRelayTest, MemberCatchesUpIfRelayedRecordsFollowLostDirectOne) {
   start_load();
@@ -79,7 +87,7 @@ TEST_F(LogRelayTest, MemberCatchesUpIfRelayedRecordsFollowLostDirectOne) {
   wait_until([&] { return get_monitor().has_log_caught_up(get_table(2), index); });
 }
 
-TEST_F(LogRelayLatencyTest, LeaderSendsEachRecordOnceWhileLoadIsHigh) {
+TEST_P(LogRelayLatencyTest, LeaderSendsEachRecordOnceWhileLoadIsHigh) {
   start_load();
   EXPECT_EQ(count_leader_copies(10), 3);
   const Duration direct_latency = run_load(200ms, 10);
@@ -87,7 +95,7 @@ TEST_F(LogRelayLatencyTest, LeaderSendsEachRecordOnceWhileLoadIsHigh) {
   for (const Machine& table : get_cluster().get_tables()) {
     EXPECT_LT(sent_bytes_[table.address], sent_bytes_[get_leader().address] * 3 / 4);
   }
-  EXPECT_LT(run_load(200ms), direct_latency + 1.5 * kOneWayDelay);
+  EXPECT_LT(run_load(200ms), direct_latency + 1.5 * kOneWayDelay + get_sync_spread());
   EXPECT_EQ(count_leader_copies(10), 3);
   EXPECT_EQ(sent_bytes_.size(), 1);
   EXPECT_EQ(probe_counts["log_relay_lagged"], 0);
@@ -99,7 +107,7 @@ TEST_F(LogRelayTest, LeaderSendsEachRecordOnceForFiveMembers) {
   EXPECT_EQ(count_leader_copies(), 1);
 }
 
-TEST_F(LogRelayLatencyTest, PauseOfAnyMemberCostsOneResend) {
+TEST_P(LogRelayLatencyTest, PauseOfAnyMemberCostsOneResend) {
   start_load();
   for (const Machine& table : get_cluster().get_tables()) {
     run_load(1s);
@@ -107,12 +115,12 @@ TEST_F(LogRelayLatencyTest, PauseOfAnyMemberCostsOneResend) {
     const Duration usual_latency = run_load(200ms);
     table.host->set_paused(true);
     EXPECT_LT(run_load(50ms), usual_latency + kMaxResendDelay);
-    EXPECT_LT(run_load(600ms), usual_latency + 1.5 * kOneWayDelay);
+    EXPECT_LT(run_load(600ms), usual_latency + 1.5 * kOneWayDelay + get_sync_spread());
     table.host->set_paused(false);
   }
 }
 
-TEST_F(LogRelayLatencyTest, LostRecordWithoutSuccessorIsResent) {
+TEST_P(LogRelayLatencyTest, LostRecordWithoutSuccessorIsResent) {
   start_load();
   ASSERT_EQ(count_leader_copies(), 1);
   const Duration usual_latency = run_load(200ms);
@@ -121,7 +129,7 @@ TEST_F(LogRelayLatencyTest, LostRecordWithoutSuccessorIsResent) {
   EXPECT_EQ(probe_counts["log_relay_lagged"], 1);
 }
 
-TEST_F(LogRelayLatencyTest, MembersThatCannotReachEachOtherAreSentToDirectly) {
+TEST_P(LogRelayLatencyTest, MembersThatCannotReachEachOtherAreSentToDirectly) {
   start_load();
   ASSERT_EQ(count_leader_copies(), 1);
   const Duration usual_latency = run_load(200ms);
@@ -131,7 +139,7 @@ TEST_F(LogRelayLatencyTest, MembersThatCannotReachEachOtherAreSentToDirectly) {
   EXPECT_LT(run_load(4s), usual_latency + kMaxResendDelay);
   // Each source fails at most four times: at once, and after backoffs of 0.25, 0.5 and 1 s. Then its links time out.
   EXPECT_LE(probe_counts["log_relay_lagged"], 3 * 4);
-  EXPECT_LT(run_load(5s), usual_latency + 1.5 * kOneWayDelay);
+  EXPECT_LT(run_load(5s), usual_latency + 1.5 * kOneWayDelay + get_sync_spread());
   EXPECT_EQ(count_leader_copies(), 3);
   for (const int index : {0, 1, 2}) EXPECT_EQ(get_monitor().get_log_status(get_table(index)).lag_ms(), 0);
 }

@@ -51,5 +51,24 @@ TEST_F(StarvedLeaderTest, ExpectedFailureLargeCommitSucceedsWithDefaultLease) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
 }
 
+// Expected to fail: a node measures its scheduling delay on an idle thread. SuccessorTest has the passing case, in
+// which all threads of the leader are late.
+TEST_F(StarvedLeaderTest, ExpectedFailureLeaderWithStarvedLeaseThreadHandsOver) {
+  ClusterOptions options = get_default_options();
+  // Otherwise the log replicas suspect the leader first.
+  options.table.log.min_suspicion = 200ms;
+  start_cluster(options);
+  run_for(3s);
+  const Machine& starved_node = get_leader();
+  const auto& loops = starved_node.host->get_loops();
+  const auto lease_loop = std::ranges::find_if(loops, [](const auto& loop) { return loop->get_name() == "lease"; });
+  ASSERT_NE(lease_loop, loops.end());
+  for (const Duration end_time = get_time() + 10s; get_time() < end_time; run_for(30ms)) {
+    (*lease_loop)->post([] { block_running_loop(29ms); });
+  }
+  const bool has_handed_over = &get_leader() != &starved_node;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_handed_over), "has_handed_over");
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation

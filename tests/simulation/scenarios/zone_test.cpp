@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/harness/zone_faults.h"
@@ -42,11 +44,70 @@ class ZoneTest : public Scenario {
     EXPECT_TRUE(is_shard_assigned(get_monitor().get_topology().shards(0), get_table(0).name));
     return get_monitor().get_shard_status(get_table(0)).copied_bytes();
   }
+
+  // Zone 1 fails while the rows of zone 0 still catch up after an outage. Once both have caught up, zone 2 fails.
+  // Returns whether a version from the time of that overlap is readable, within its retention.
+  bool read_old_version_after_three_outages(bool has_log_gap) {
+    ClusterOptions options = get_options();
+    options.workload.leaderless_snapshots_per_second = 0;
+    options.table.shard.version_retention = 300s;
+    options.table.log.retention_bytes = (has_log_gap ? 200 : 10'000) * kBlockBytes;
+    options.node.store.retained_log_bytes = 1;
+    start_cluster(options);
+    const Database database = connect_client(get_follower());
+    const auto stop_zone = [&](int index) {
+      for (Machine* machine : get_cluster().list_zone_machines(get_table(index).zone))
+        get_cluster().cut_power(*machine);
+    };
+    const auto start_zone = [&](int index) {
+      for (Machine* machine : get_cluster().list_zone_machines(get_table(index).zone))
+        get_cluster().start_process(*machine);
+      get_monitor().reconnect_table(get_table(index));
+      const std::uint64_t commit_index = get_monitor().get_commit_index();
+      wait_until([&] { return get_monitor().has_log_caught_up(get_table(index), commit_index); });
+    };
+    const auto wait_for_rows = [&](int index) {
+      const std::uint64_t commit_index = get_monitor().get_commit_index();
+      wait_until([&] { return get_monitor().have_rows_caught_up(get_table(index), commit_index); });
+      EXPECT_EQ(get_monitor().get_shard_status(get_table(index)).copied_bytes() > 0, has_log_gap) << index;
+    };
+    stop_zone(0);
+    run_for(20s);
+    get_table(0).row_faults.is_write_stalled = true;
+    start_zone(0);
+    stop_zone(1);
+    const Version version = require_value(wait_for(set_value(database, "item", "old")));
+    require_value(wait_for(set_value(database, "item", "new")));
+    get_table(0).row_faults.is_write_stalled = false;
+    wait_for_rows(0);
+    run_for(20s);
+    start_zone(1);
+    wait_for_rows(1);
+
+    const auto read_old_version = [&] {
+      const Result<Snapshot> snapshot = wait_for(database.snapshot({.version = version, .timeout = 10s}));
+      return snapshot && wait_for(snapshot->get("item")) == "old";
+    };
+    EXPECT_TRUE(read_old_version());
+    stop_zone(2);
+    expect_commit();
+    return read_old_version();
+  }
 };
 
 TEST_F(ZoneTest, ZoneReplaysRetainedLog) { EXPECT_EQ(measure_copy_after_outage(10'000 * kBlockBytes), 0); }
 
 TEST_F(ZoneTest, ZoneCopiesRowsBeyondRetainedLog) { EXPECT_GT(measure_copy_after_outage(200 * kBlockBytes), 0); }
+
+TEST_F(ZoneTest, OldVersionSurvivesZoneLossAfterOthersReplayedLog) {
+  EXPECT_TRUE(read_old_version_after_three_outages(/*has_log_gap=*/false));
+}
+
+// Expected to fail: after a gap in the log, a replica copies older versions only for open snapshots.
+TEST_F(ZoneTest, ExpectedFailureOldVersionSurvivesZoneLossAfterOthersCopiedRows) {
+  const bool is_readable = read_old_version_after_three_outages(/*has_log_gap=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
 
 TEST_F(ZoneTest, ReadsAndFollowersStayInTheirZone) {
   start_cluster(get_options());

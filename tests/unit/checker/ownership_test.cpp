@@ -82,5 +82,18 @@ TEST_F(OwnershipCheckerTest, DetectsEndOfHealthyLease) {
   EXPECT_THAT(check_stored_history({.expects_healthy_leases = true}), HasSubstr("although its holder was renewing it"));
 }
 
+TEST_F(OwnershipCheckerTest, FastClockExcusesOnlyLeasesThatExistedInItsInterval) {
+  add_fact(Fact::is_live);
+  add_fact(Fact::has_ended);
+  const Time begin = history.lease_facts.end()[-2].time;
+  const Time end = history.lease_facts.back().time;
+  const auto check_with_interval = [&](Time first, Time last) {
+    return check_stored_history({.expects_healthy_leases = true, .fast_clock_intervals = {{first, last}}});
+  };
+  EXPECT_THAT(check_with_interval(begin, end), Not(HasSubstr("VIOLATED")));
+  EXPECT_THAT(check_with_interval(end + 1, end + 2), HasSubstr("although its holder was renewing it"));
+  EXPECT_THAT(check_with_interval(-2, -1), HasSubstr("although its holder was renewing it"));
+}
+
 }  // namespace
 }  // namespace tillerkv::checker

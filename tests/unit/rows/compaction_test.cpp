@@ -80,7 +80,10 @@ class SmallDiskTest : public CompactionTest {
         disk_bytes_, directory_);
     holder_.reset(popen(command.c_str(), "r"));
     std::array<char, 32> line{};
-    if (std::fgets(line.data(), line.size(), holder_.get()) == nullptr) GTEST_SKIP() << "cannot mount a tmpfs";
+    if (std::fgets(line.data(), line.size(), holder_.get()) == nullptr) {
+      ASSERT_STRNE(std::getenv("CI"), "true") << "cannot mount a tmpfs, and CI=true permits no skip";
+      GTEST_SKIP() << "cannot mount a tmpfs";
+    }
     holder_pid_ = std::stoi(line.data());
     options_.directory = fmt::format("/proc/{}/root{}/rows", holder_pid_, directory_);
     reopen_store();
