@@ -372,16 +372,17 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
     records.push_back(std::move(*record));
   }
   if (!records.empty()) {
-    // Before the acknowledgement, so that the state still reports this change if damage removes the record.
-    if (const TopologyPtr& topology = topologies.back();
-        topology && topology->log_generation() > state_.witness_record().log_generation()) {
-      witness_log_generation(topology->log_generation(), records.back()->get_header().epoch);
-    }
     for (std::size_t index = 0; index < records.size(); ++index) index_.put_record(records[index], topologies[index]);
     const std::uint64_t announced_index = std::max(match_.commit_index, request.commit_index());
     saved_commit_index_ = std::max(commit_index_, std::min(announced_index, last_index));
     append_time_ = loop_.get_time();
     disk_.append_records(std::move(records), index_.get_header(saved_commit_index_).get_point());
+    // Before the acknowledgement, so that the state still reports a change if damage removes its record. After the
+    // record, because no recovery election could adopt a change that only a state has.
+    if (const TopologyPtr& topology = topologies.back();
+        topology && topology->log_generation() > state_.witness_record().log_generation()) {
+      witness_log_generation(topology->log_generation(), index_.get_last().epoch);
+    }
   }
   record_match(last_index);
   return true;

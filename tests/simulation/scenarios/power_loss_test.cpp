@@ -42,6 +42,17 @@ class PowerLossTest : public IdentityTest {
     for (int index = 0; index < std::ssize(copies); ++index) get_table(index).rows = copies[index].rows;
   }
 
+  // While a change of the members has learners, the next topology is the joint one.
+  bool has_joint_topology(const SimulatedFrame& frame) {
+    const proto::Topology& topology = get_monitor().get_topology();
+    if (!has_records(frame) || topology.log_learners().empty()) return false;
+    const proto::Message message = frame.decode_message();
+    return std::ranges::any_of(message.append_request().records(), [&](const std::string& bytes) {
+      const LogRecordPtr record = require_value(LogRecord::parse(bytes));
+      return record->changes_topology() && record->get_header().index > topology.index();
+    });
+  }
+
   void expect_no_leader(const std::string& reason) {
     run_for(10s);
     ASSERT_EQ(read_item(), "no_leader");
@@ -173,12 +184,7 @@ TEST_F(PowerLossTest, MemberStoresGenerationWithUncommittedChange) {
   write_item("confirmed");
   const std::uint64_t generation = get_monitor().get_topology().log_generation();
   intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
-    if (!has_records(frame) || frame.target_address == get_table(0).address) return false;
-    const proto::Message message = frame.decode_message();
-    return std::ranges::any_of(message.append_request().records(), [this](const std::string& bytes) {
-      return !get_monitor().get_topology().log_learners().empty() && (*LogRecord::parse(bytes))->changes_topology() &&
-             (*LogRecord::parse(bytes))->get_header().index > get_monitor().get_topology().index();
-    });
+    return frame.target_address != get_table(0).address && has_joint_topology(frame);
   });
   start_log_replacement(get_table(1), get_table(3));
   wait_until([&] { return get_monitor().get_log_status(get_table(0)).topology().is_log_joint(); });
@@ -230,6 +236,32 @@ TEST_F(PowerLossTest, ChangeOfMembersEndsWhileMostOtherServersAreDown) {
   run_for(1s);
   move_log(0, 3);
   EXPECT_FALSE(is_log_changing(get_monitor().get_topology()));
+}
+
+class ChangeInterruptionTest : public PowerLossTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(FileOperations, ChangeInterruptionTest, testing::Range(0, 8));
+
+// Only table 0 receives the joint topology, and loses power after the parameter's number of file operations.
+TEST_P(ChangeInterruptionTest, ResumesAfterPowerLossWhileMemberStoresChange) {
+  start_idle_cluster(4, 0);
+  write_item("confirmed");
+  bool is_joint_sent = false;
+  intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+    if (!has_joint_topology(frame)) return false;
+    if (frame.target_address != get_table(0).address) return true;
+    if (!std::exchange(is_joint_sent, true)) get_table(0).disk.get_faults().operations_until_power_cut = GetParam();
+    return false;
+  });
+  start_log_replacement(get_table(1), get_table(3));
+  wait_until([&] { return is_joint_sent; });
+  run_for(20ms);
+  cut_all_power();
+  get_table(0).disk.get_faults().operations_until_power_cut.reset();
+  release_frames();
+  start_tables({0, 1, 2, 3});
+  start_nodes();
+  EXPECT_EQ(read_item(), "confirmed");
 }
 
 }  // namespace
