@@ -71,6 +71,8 @@ class NodeServer::Implementation {
     counters.insert(lease_status.counters.begin(), lease_status.counters.end());
     const StoreStatus own_status = store_->get_administration().get_status();
     for (const auto& [name, value] : own_status.counters) counters[name] = std::max(counters[name], value);
+    std::ranges::set_union(lease_status.unreached_servers, own_status.unreached_servers,
+                           google::protobuf::RepeatedFieldBackInserter(status.mutable_unreached_tables()));
   }
 
   void describe_node(proto::NodeStatus& status) {

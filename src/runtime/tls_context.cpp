@@ -137,10 +137,22 @@ Result<TlsContext> TlsContext::load_directory(const std::string& directory) {
   }
   const X509& certificate = *SSL_CTX_get0_certificate(context);
   const KeyPointer key(PEM_read_bio_PrivateKey(open_text(files->private_key).get(), nullptr, refuse_password, nullptr));
-  if (!key || SSL_CTX_use_PrivateKey(context, key.get()) != 1 ||
-      X509_check_private_key(&certificate, SSL_CTX_get0_privatekey(context)) != 1) {
-    return reject_file(kPrivateKeyFileName, take_openssl_error());
+  if (!key) {
+    const bool is_encrypted = files->private_key.contains("ENCRYPTED");
+    return reject_file(kPrivateKeyFileName,
+                       fmt::format("{} ({})",
+                                   is_encrypted ? "the private key is encrypted; store it without a passphrase"
+                                                : "it holds no valid private key in PEM format",
+                                   take_openssl_error()));
   }
+  if (X509_check_private_key(&certificate, key.get()) != 1) {
+    return reject_file(
+        kPrivateKeyFileName,
+        fmt::format("the key does not belong to the first certificate in {}, which must precede those of "
+                    "its issuers ({})",
+                    kCertificateFileName, take_openssl_error()));
+  }
+  if (SSL_CTX_use_PrivateKey(context, key.get()) != 1) return reject_file(kPrivateKeyFileName, take_openssl_error());
   if (!add_authorities(context, files->authorities)) {
     return reject_file(kAuthorityFileName, take_openssl_error());
   }

@@ -22,6 +22,7 @@ struct StoreStatus {
   std::string election_failure_reason;
   std::string throttle_reason;
   std::map<std::string, std::uint64_t> counters;
+  std::vector<std::string> unreached_servers;  // Ascending: those to which it has no connection for reads.
   // For the store's own tools. The node appends it to its encoded status.
   std::string details;
 };

@@ -52,3 +52,18 @@ def test_server_checks_its_certificate(authorities, tmp_path, authority, extensi
             continue
         for result in (run_binary(*arguments, "--check-config"), run_binary(*arguments)):
             assert result.returncode == 2 and expected_error in result.stderr
+
+
+@pytest.mark.parametrize(
+    "command, expected_error",
+    [
+        (": > tls.key", "holds no valid private key"),
+        ("openssl pkey -in tls.key -aes256 -passout pass:secret -out new && mv new tls.key", "is encrypted"),
+        ("cat ca.crt tls.crt > new && mv new tls.crt", "must precede those of its issuers"),
+    ],
+)
+def test_unusable_credentials_are_explained(authorities, tmp_path, command, expected_error):
+    credentials = shutil.copytree(authorities / "own/read-write", tmp_path / "tls")
+    subprocess.run(command, shell=True, cwd=credentials, check=True)
+    result = run_binary("get", "key", "--addresses", f"127.0.0.1:{find_base_port()}", "--tls-dir", credentials)
+    assert result.returncode == 2 and expected_error in result.stderr

@@ -34,6 +34,12 @@ def test_command_line_overrides_file(check_config):
     assert json.loads(result.stdout) == {**OPTIONS, "lease-ms": "600", "verbose": "false"}
 
 
+@pytest.mark.parametrize("level_count, message", [(7900, "unknown"), (100_000, "more than 8000 dots")])
+def test_deeply_nested_key_is_refused(check_config, level_count, message):
+    result = check_config("a." * level_count + "b = 1")
+    assert result.returncode == 2 and message in result.stderr
+
+
 def test_false_flag_stays_off(check_config):
     result = check_config(CONFIG + 'listen = "0.0.0.0:11003"\nadvertise = "127.0.0.1:11003"\ninsecure = false')
     assert "is not a loopback address" in result.stderr

@@ -94,6 +94,10 @@ void add_shard_problems(const ClusterState& state, const TableState& table, cons
   } else if (status.copied_bytes() > 0 && !std::ranges::all_of(status.shards(), &proto::ShardReport::is_durable)) {
     // Unlike rows that came from the log, these are not recovered by a restart.
     output.add_problem(ProblemKind::copying, "has not yet flushed the shards that it copied");
+  } else if (!status.shards().empty() && !status.has_error() && status.flushed_index() < status.trim_index()) {
+    output.add_problem(ProblemKind::copying,
+                       fmt::format("has flushed its rows through index {}, and the log may be trimmed through {}",
+                                   status.flushed_index(), status.trim_index()));
   }
   if (status.is_write_stalled() || status.is_flush_stalled())
     output.add_problem(ProblemKind::slow, "has stalled row writes: flushes are behind");
@@ -211,11 +215,6 @@ std::string find_fork_reason(const ClusterState& state) {
 bool is_leader_reached(const ClusterState& state) {
   return std::ranges::any_of(state.nodes,
                              [](const auto& entry) { return entry.second && !entry.second->leader_address().empty(); });
-}
-
-bool has_unreachable_shard(const proto::NodeStatus& node) {
-  const auto counter = node.counters().find("shard_unreachable_seconds");
-  return counter != node.counters().end() && counter->second > 0;
 }
 
 void add_leader_problems(const ClusterState& state, std::vector<Problem>& problems) {

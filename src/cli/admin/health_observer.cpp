@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cli/admin/diagnosis.h"
+#include "cli/admin/shard_health.h"
 #include "cli/admin/zone_health.h"
 #include "monitoring/metric_writer.h"
 #include "protocol/channel.h"
@@ -51,6 +52,12 @@ proto::HealthSummary summarize_health(const ClusterState& state) {
   return summary;
 }
 
+// The health endpoint has no authentication, and a description quotes every key that it names. A key can hold quotes.
+std::string remove_quoted_text(std::string text) {
+  const std::size_t begin = text.find('"');
+  return begin == std::string::npos ? text : text.replace(begin, text.rfind('"') + 1 - begin, "...");
+}
+
 HealthReport format_report(const proto::HealthSummary& summary, const ObservedServer& server, bool is_in_quorum) {
   MetricWriter writer;
   for (const std::string_view kind : kProblemKindNames) {
@@ -67,7 +74,7 @@ HealthReport format_report(const proto::HealthSummary& summary, const ObservedSe
   for (const proto::HealthProblem& problem : summary.problems()) {
     const bool is_own =
         problem.server() == server.address || (!problem.server().empty() && problem.server() == server.table_name);
-    if (is_own || problem.is_outage()) report.unready_reasons.push_back(problem.description());
+    if (is_own || problem.is_outage()) report.unready_reasons.push_back(remove_quoted_text(problem.description()));
   }
   return report;
 }
@@ -113,6 +120,8 @@ std::optional<HealthReport> HealthObserver::fetch_report() {
                      [&](Result<QueryReply> reply) { own_reply = std::move(reply); });
   queries_.run_queries();
   if (!own_reply || contains_name(own_reply->peer.log_addresses(), server_.address)) return std::nullopt;
+  // The log members do not know what this node fails to reach.
+  if (has_unreachable_shard(own_reply->message.node_status())) return std::nullopt;
   std::optional<proto::HealthSummary> summary = fetch_summary(own_reply->peer);
   if (!summary) return std::nullopt;
   if (is_node) {

@@ -31,6 +31,32 @@ bool serves_current_reads(const TableState& table) {
   return !table.shard->has_error() || decode_error(table.shard->error()).code == ErrorCode::out_of_space;
 }
 
+bool is_unreached_by_all_nodes(const ClusterState& state, const std::string& table_name) {
+  bool is_unreached = false;
+  for (const auto& [address, node] : state.nodes) {
+    // A node without a topology has not tried.
+    if (!node || !node->has_topology()) continue;
+    if (!contains_name(node->unreached_tables(), table_name)) return false;
+    is_unreached = true;
+  }
+  return is_unreached;
+}
+
+void add_connection_problems(const ClusterState& state, std::vector<Problem>& problems) {
+  std::map<std::string, std::vector<std::string>> addresses_by_table;
+  for (const auto& [address, node] : state.nodes) {
+    if (!node) continue;
+    for (const std::string& name : node->unreached_tables()) addresses_by_table[name].push_back(address);
+  }
+  for (const auto& [name, addresses] : addresses_by_table) {
+    const auto table = state.tables.find(name);
+    if (table == state.tables.end() || !serves_current_reads(table->second)) continue;
+    problems.push_back(
+        {ProblemKind::degraded, "",
+         fmt::format("table {} runs, but node(s) {} cannot connect to it", name, fmt::join(addresses, ", "))});
+  }
+}
+
 // Whether a running replica still holds the shard, so that a forced drain would discard rows.
 bool has_running_holder(const ClusterState& state, int shard_index) {
   return std::ranges::any_of(state.topology.shards(shard_index).replicas(), [&](const std::string& name) {
@@ -41,12 +67,19 @@ bool has_running_holder(const ClusterState& state, int shard_index) {
 
 }  // namespace
 
+bool has_unreachable_shard(const proto::NodeStatus& node) {
+  const auto counter = node.counters().find("shard_unreachable_seconds");
+  return counter != node.counters().end() && counter->second > 0;
+}
+
 std::vector<std::string> list_readable_replicas(const ClusterState& state, int shard_index) {
   std::vector<std::string> names;
   for (const std::string& name : state.topology.shards(shard_index).replicas()) {
     const TableState& table = state.tables.at(name);
-    if (serves_current_reads(table) && find_held_bytes(*table.shard, state.topology, shard_index))
+    if (serves_current_reads(table) && find_held_bytes(*table.shard, state.topology, shard_index) &&
+        !is_unreached_by_all_nodes(state, name)) {
       names.push_back(name);
+    }
   }
   return names;
 }
@@ -85,6 +118,7 @@ void add_range_problems(const ClusterState& state, std::vector<Problem>& problem
          fmt::format("{} shard(s) run on {} until their other replicas return or are rebuilt", shard_count,
                      readable_count == 1 ? "a single copy" : fmt::format("{} copies", readable_count))});
   }
+  add_connection_problems(state, problems);
   for (const KeyRange& range : list_lost_ranges(state.topology)) {
     const std::string message = make_lost_range_error(range).message;
     problems.push_back(

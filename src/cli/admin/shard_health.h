@@ -5,7 +5,8 @@
 
 namespace tillerkv::cli {
 
-// Returns the replicas that are known to serve current reads of the whole shard.
+bool has_unreachable_shard(const proto::NodeStatus& node);
+// Returns the replicas that are known to serve current reads of the whole shard, to at least one node.
 std::vector<std::string> list_readable_replicas(const ClusterState& state, int shard_index);
 // Returns the median of the sizes that the replicas report.
 std::optional<std::uint64_t> find_shard_size(const ClusterState& state, int shard_index);

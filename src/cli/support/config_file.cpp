@@ -10,6 +10,8 @@
 namespace tillerkv::cli {
 namespace {
 
+constexpr std::ptrdiff_t kMaxDotCount = 8000;
+
 bool is_configurable(const CLI::Option* option) {
   return option != nullptr && option->get_configurable() && !option->get_lnames().empty();
 }
@@ -87,6 +89,10 @@ Result<void> apply_file(CLI::App& command, const std::string& path) {
   RETURN_IF_ERROR(content);
   if (content->starts_with("\xff\xfe") || content->starts_with("\xfe\xff")) {
     return make_error(ErrorCode::invalid_argument, "{}:1: the file is UTF-16, and TOML requires UTF-8", path);
+  }
+  // Each dot can add a level of tables, which toml++ visits and destroys recursively.
+  if (std::ranges::count(*content, '.') > kMaxDotCount) {
+    return make_error(ErrorCode::invalid_argument, "{}: the file has more than {} dots", path, kMaxDotCount);
   }
   try {
     for (const auto& [key, value] : toml::parse(*content)) {

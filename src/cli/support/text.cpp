@@ -62,8 +62,12 @@ std::string quote_shell_word(std::string_view word) {
     return std::isalnum(byte) || std::string_view("-_.:,/").contains(byte);
   };
   if (!word.empty() && std::ranges::all_of(word, is_literal)) return std::string(word);
-  std::string quoted = "'";
-  for (const char byte : word) quoted += byte == '\'' ? std::string("'\\''") : std::string(1, byte);
+  // A diagnostic escapes the bytes that are not printable, which only $'...' undoes.
+  const bool is_printable = escape_bytes(word) == word;
+  std::string quoted = is_printable ? "'" : "$'";
+  for (const char byte : is_printable ? std::string(word) : encode_text(word)) {
+    quoted += byte != '\'' ? std::string(1, byte) : is_printable ? R"('\'')" : R"(\')";
+  }
   return quoted + "'";
 }
 

@@ -84,6 +84,7 @@ StoreStatus TableAdministration::get_status() const {
   StoreStatus status{.election_failure_reason = lease_.get_failure_reason()};
   status.counters["wrong_suspicions_total"] = lease_.get_wrong_suspicion_count();
   status.counters["shard_unreachable_seconds"] = rows_.get_unreachable_duration() / 1s;
+  status.unreached_servers = rows_.list_unreached_replicas();
   if (const QuorumLog* log = lease_.get_log(); log && log->get_manager()) {
     status.throttle_reason = lease_.has_writable_quorum()
                                  ? log->get_throttle_reason()

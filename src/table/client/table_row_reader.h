@@ -18,6 +18,9 @@ class TableRowReader : public RowReader {
   // The first call connects to the shard replicas. A store that never reads needs no such connections.
   ReadRouter& open_router() { return router_ ? *router_ : router_.emplace(loop_, discovery_); }
   Duration get_unreachable_duration() const { return router_ ? router_->get_unreachable_duration() : Duration(); }
+  std::vector<std::string> list_unreached_replicas() const {
+    return router_ ? router_->list_unreached_replicas() : std::vector<std::string>();
+  }
 
  private:
   EventLoop& loop_;

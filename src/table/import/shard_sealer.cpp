@@ -17,8 +17,7 @@ constexpr std::uint64_t kMinFreeBytes = std::uint64_t{256} << 20;
 
 }  // namespace
 
-Result<void> check_staging_space(RowStore& store, std::size_t file_bytes) {
-  const RowStoreStatistics statistics = store.get_statistics();
+Result<void> check_staging_space(const RowStoreStatistics& statistics, std::size_t file_bytes) {
   const std::uint64_t min_bytes = std::max(kMinFreeBytes, statistics.disk_bytes / 16);
   if (statistics.free_disk_bytes == 0 || statistics.free_disk_bytes >= min_bytes + kStagingWriterCount * file_bytes)
     return {};
@@ -107,7 +106,7 @@ Result<bool> ShardSealer::write_merged_file(Merge& merge) {
   Result<std::string> rows = merge.merger.read_rows(kMaxStagedFileBytes);
   RETURN_IF_ERROR(rows);
   if (!rows->empty()) {
-    RETURN_IF_ERROR(check_staging_space(*view->store, rows->size()));
+    RETURN_IF_ERROR(check_staging_space(view->store->get_statistics(), rows->size()));
     const StagedName name{.job_id = job->id(), .totals = compute_totals(*rows)};
     RETURN_IF_ERROR(staged_files.write_file(name.format_name(), *rows));
     merge.written_totals += name.totals;

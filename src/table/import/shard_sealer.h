@@ -14,7 +14,7 @@ namespace tillerkv {
 inline constexpr std::size_t kStagingWriterCount = 4;
 
 // Fails with out_of_space if a staged file of `file_bytes` from each writer would take the space that commits need.
-Result<void> check_staging_space(RowStore& store, std::size_t file_bytes);
+Result<void> check_staging_space(const RowStoreStatistics& statistics, std::size_t file_bytes);
 
 // Prepares staged files for their publication: it merges those that overlap, and sends them to the replicas that lack
 // them. It also removes the files of ended jobs. Its methods run on `loop`, which blocks while the disk does.

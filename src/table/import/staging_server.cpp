@@ -152,7 +152,7 @@ Result<proto::StagingReply> StagingServer::execute_request(const Request& reques
   proto::StagingReply reply;
   if (request.kind() == Request::WRITE) {
     RETURN_IF_ERROR(validate_staged_rows(request, *view->layout.topology, **job, server_name_));
-    RETURN_IF_ERROR(check_staging_space(*view->store, request.rows().size()));
+    RETURN_IF_ERROR(check_staging_space(view->store->get_statistics(), request.rows().size()));
     RETURN_IF_ERROR(view->store->get_staged_files().write_file(request.file_name(), request.rows()));
   } else if (request.kind() == Request::FIND) {
     reply.set_is_complete(view->store->get_staged_files().open_file(request.file_name()).has_value());

@@ -59,6 +59,7 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
 
 void LogApplier::handle_directory_change() {
   state_.announced_point.store_point(directory_.get_commit_point());
+  state_.trim_index = directory_.get_highest_trim_index();
   handle_notice_(directory_.get_topology(), directory_.get_commit_point());
 }
 
@@ -393,7 +394,9 @@ void LogApplier::flush_if_due(const std::string& durable_metadata, std::uint64_t
   const std::uint64_t written_bytes = writer_->get_written_bytes();
   const bool is_at_limit = now - std::max(flush_time_, durable_progress_.time) >= options_.flush_interval ||
                            written_bytes - durable_progress_.written_bytes >= options_.flush_bytes;
-  const bool is_prompt = needs_prompt_flush_ && now - flush_time_ >= kPromptFlushInterval;
+  // The leader permitted the trim for an earlier disk of this server, or without waiting for it.
+  const bool has_passed_trim = durable_index < state_.trim_index && state_.trim_index <= position.point.index;
+  const bool is_prompt = (needs_prompt_flush_ || has_passed_trim) && now - flush_time_ >= kPromptFlushInterval;
   // Shard sizes count only flushed rows, so a newly opened store is flushed each time it has doubled.
   const bool has_doubled = written_bytes - flushed_bytes_ >= std::max(flushed_bytes_, kFirstFlushBytes);
   const bool has_unreported_error = !has_reported_error_ && state_.statistics.get_value().is_out_of_space;

@@ -73,6 +73,7 @@ struct ShardState {
 
   // The newest commit point that a log replica has announced.
   alignas(kCacheLineBytes) AtomicPoint announced_point;
+  std::atomic<std::uint64_t> trim_index = 0;  // As in ShardStatus.
   // Readers pass on only a commit hint above this index. It is reset periodically, so that a wrong hint does not last.
   std::atomic<std::uint64_t> hinted_index = 0;
   // The leader asks that the rows become durable through this index, so that it can trim the log.

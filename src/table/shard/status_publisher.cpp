@@ -87,6 +87,8 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   const ShardViewPtr view = state_.view.get_value();
   // While the server may return to its erased rows, it needs their log, and no other server may rely on its new rows.
   const std::uint64_t erased_index = state_.erased_index;
+  // Read first: it can rise to any index that an earlier status has reported as flushed.
+  const std::uint64_t trim_index = state_.trim_index;
   std::string durable_metadata = view->store ? view->store->get_durable_metadata() : "";
   std::uint64_t flushed_index = decode_position(durable_metadata).value_or(ShardPosition{}).point.index;
   if (erased_index != 0) {
@@ -101,6 +103,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   // The positions may be past the removal of a range that `view` still has.
   if (state_.revocation_count > view->revocation_count) return std::nullopt;
   status.set_flushed_index(flushed_index);
+  status.set_trim_index(trim_index);
   status.set_witnessed_log_generation(context_->get_witnessed_log_generation());
   status.set_is_claiming_repair(was_claiming_repair);
   state_.retention.describe_watermarks(status);
@@ -152,7 +155,7 @@ void StatusPublisher::add_shard_reports(const ShardView& view, const ShardPositi
     const std::optional<Availability> availability = layout.available.find_range(begin, end);
     if (!availability) continue;
     // The shard has been complete since its last chunk, so any flush after that chunk holds it.
-    report.set_is_durable(durable_position.point.index != 0 &&
+    report.set_is_durable(durable_position.point.index >= std::max<std::uint64_t>(status.trim_index(), 1) &&
                           availability->copy_sequence <= durable_position.copy_sequence);
     report.set_readable_from(std::max({availability->readable_from, oldest_version, kGenesisPoint.version}));
     report.set_has_full_history(report.readable_from() <= retention_version);

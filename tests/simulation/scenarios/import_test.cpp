@@ -111,7 +111,8 @@ TEST_F(ImportTest, WatchFiresAtPublication) {
   EXPECT_GE(require_value(wait_for(std::move(watch))), version);
 }
 
-TEST_F(ImportTest, PartIsSentAgainAfterAllItsReplicasAreDrained) {
+// Expected to fail: a move copies no staged files. The part can be sent again.
+TEST_F(ImportTest, ExpectedFailureKeepsPartWhileAllItsReplicasAreDrained) {
   begin_parts(6, 1);
   require_value(wait_for(stage_part(0)));
   const proto::Topology topology = get_monitor().get_topology();
@@ -121,7 +122,7 @@ TEST_F(ImportTest, PartIsSentAgainAfterAllItsReplicasAreDrained) {
     require_value(execute_admin(request));
     wait_until([&] { return contains_name(get_monitor().get_topology().retired_names(), name); }, 120s);
   }
-  EXPECT_EQ(get_result_name(publish_job()), "range_lost");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(publish_job())), "range_lost");
   require_value(wait_for(stage_part(0)));
   require_value(publish_job());
   EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
@@ -240,6 +241,18 @@ TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
   for (const int index : {1, 2}) get_cluster().kill_process(get_table(index));
   auto snapshot = require_value(wait_for(database_->snapshot({.allow_stale = true})));
   EXPECT_EQ(require_value(wait_for(snapshot.get("p/z199"))), "imported");
+}
+
+// Expected to fail: only completed files can prove a replica slow.
+TEST_F(ImportTest, ExpectedFailureContinuesWithoutReplicaWhoseDiskHangs) {
+  begin_parts(3, 1);
+  get_table(0).row_faults.is_flush_stalled = true;
+  Future<void> part = stage_part(0);
+  run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(part.await_ready()), "await_ready");
+  get_table(0).row_faults.is_flush_stalled = false;
+  require_value(wait_for(std::move(part)));
+  require_value(publish_job());
 }
 
 TEST_F(ImportTest, KeepsReplicasThatAreEquallySlow) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "cli/admin/health_observer.h"
+#include "protocol/conversions.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -50,6 +51,36 @@ TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
   EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("node node:1"))));
 }
 
+TEST(DiagnosisTest, CountsOnlyReplicasThatSomeNodeReaches) {
+  ClusterState state = make_healthy_state();
+  *state.nodes["node:1"]->mutable_topology() = state.topology;
+  state.nodes["node:2"] = state.nodes["node:1"];
+  for (const char* name : {"a", "b"}) state.nodes["node:1"]->add_unreached_tables(name);
+  state.nodes["node:2"]->add_unreached_tables("a");
+  EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 1);
+  EXPECT_THAT(list_problems(state), Contains(HasSubstr("table a runs, but node(s) node:1, node:2 cannot connect")));
+  EXPECT_THAT(list_problems(state), Contains(HasSubstr("table b runs, but node(s) node:1 cannot connect")));
+}
+
+TEST(DiagnosisTest, ReadinessNamesNoKey) {
+  ClusterState state = make_healthy_state();
+  proto::Shard unreadable_shard = state.topology.shards(0);
+  unreadable_shard.set_begin("a\" secret");
+  proto::Shard lost_shard;
+  lost_shard.set_begin("b secret");
+  lost_shard.set_is_lost(true);
+  state.topology.mutable_shards()->DeleteSubrange(1, state.topology.shards_size() - 1);
+  for (const proto::Shard& shard : {unreadable_shard, lost_shard}) *state.topology.add_shards() = shard;
+  for (auto& [name, table] : state.tables) {
+    encode_error(format_error(ErrorCode::corruption, "row {} is damaged", quote_key("secret")),
+                 *table.shard->mutable_error());
+  }
+  EXPECT_THAT(list_problems(state), Contains(HasSubstr("secret")));
+  const std::vector<std::string> reasons = create_health_report(state, {"a:1", "a"}).unready_reasons;
+  EXPECT_THAT(reasons, Contains(HasSubstr("no readable replica")));
+  EXPECT_THAT(reasons, testing::Not(Contains(HasSubstr("secret"))));
+}
+
 TEST(DiagnosisTest, SuggestsForcedDrainOnlyIfNoRunningReplicaHoldsShard) {
   ClusterState state = make_healthy_state();
   for (const char* name : {"a", "b"}) state.tables[name].shard = make_error(ErrorCode::unavailable, "refused");
@@ -58,6 +89,15 @@ TEST(DiagnosisTest, SuggestsForcedDrainOnlyIfNoRunningReplicaHoldsShard) {
   EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("--force"))));
   state.tables["c"].shard->mutable_shards(0)->clear_readable_from();
   EXPECT_THAT(list_problems(state), Contains(HasSubstr("drain --force")));
+}
+
+TEST(DiagnosisTest, ReportsRowsThatDependOnTrimmableRecords) {
+  ClusterState state = make_healthy_state();
+  state.tables["b"].shard->set_trim_index(224);
+  state.tables["b"].shard->set_flushed_index(131);
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b has flushed its rows through index 131")));
+  state.tables["b"].shard->set_flushed_index(224);
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
 }
 
 TEST(DiagnosisTest, ReportsStalledFlush) {

@@ -21,6 +21,7 @@ TEST(TextTest, RejectsMalformedEscapes) {
 TEST(TextTest, QuotesShellMetacharacters) {
   EXPECT_EQ(quote_shell_word("127.0.0.1:7100"), "127.0.0.1:7100");
   EXPECT_EQ(quote_shell_word("a'$b"), R"('a'\''$b')");
+  EXPECT_EQ(quote_shell_word("cl\xc3\xa9s'\\\n"), R"($'cl\xc3\xa9s\'\\\x0a')");
 }
 
 }  // namespace

@@ -103,6 +103,16 @@ bool EndpointPool::reaches_all_shards() const {
   });
 }
 
+std::vector<std::string> EndpointPool::list_unreached_replicas() const {
+  std::set<std::string> names;
+  for (std::size_t index = 0; index < groups_.size(); ++index) {
+    for (const std::string& name : routes_->get_groups()[index].replicas) {
+      if (!endpoints_.at(name).is_open()) names.insert(name);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
 void EndpointPool::record_reply_size(std::size_t reply_bytes) {
   transfer_time_ +=
       (kTransferTimePerByte * static_cast<std::int64_t>(reply_bytes) - transfer_time_) / kReplySampleCount;

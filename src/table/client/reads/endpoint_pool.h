@@ -30,6 +30,8 @@ class EndpointPool {
   ShardEndpoint* select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded, Instant now) const;
   // Whether a replica of every shard is connected.
   bool reaches_all_shards() const;
+  // Returns the names of the replicas that are not connected.
+  std::vector<std::string> list_unreached_replicas() const;
   void send_probes(const CommitPoint& point, Instant now);
   Duration estimate_delay(const ShardEndpoint& endpoint, Instant now) const {
     return endpoint.estimate_delay(now, lowest_latency_, transfer_time_);

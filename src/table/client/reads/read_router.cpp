@@ -107,6 +107,7 @@ class ReadRouter::Implementation {
   }
 
   Duration get_unreachable_duration() const { return unreachable_duration_; }
+  const EndpointPool& get_pool() const { return pool_; }
 
  private:
   using Endpoints = absl::InlinedVector<ShardEndpoint*, 4>;
@@ -438,5 +439,9 @@ void ReadRouter::read_rows(proto::ReadRequest request, Callback callback, std::u
 void ReadRouter::pin_version(Version version) { implementation_->pin_version(version); }
 
 Duration ReadRouter::get_unreachable_duration() const { return implementation_->get_unreachable_duration(); }
+
+std::vector<std::string> ReadRouter::list_unreached_replicas() const {
+  return implementation_->get_pool().list_unreached_replicas();
+}
 
 }  // namespace tillerkv

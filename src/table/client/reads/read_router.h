@@ -29,6 +29,7 @@ class ReadRouter {
   void pin_version(Version version);
   // For how long some shard has had no connected replica; 0 if each has one.
   Duration get_unreachable_duration() const;
+  std::vector<std::string> list_unreached_replicas() const;
 
  private:
   class Implementation;
