@@ -171,12 +171,12 @@ TEST_F(ImportTest, PublishesPartsThatEachMissedAnotherReplica) {
 }
 
 TEST_F(ImportTest, MergeThatKeepsFailingEndsAtTimeout) {
-  begin_parts(3, 1, /*timeout=*/5s);
+  begin_parts(3, 1, /*timeout=*/15s);
   require_value(wait_for(stage_overlapping_runs(3)));
   for (Machine& table : get_cluster().get_tables()) table.row_faults.lacks_staging_space = true;
   const Duration start_time = get_time();
   EXPECT_EQ(get_result_name(publish_job()), "timeout");
-  EXPECT_LT(get_time() - start_time, 10s);
+  EXPECT_LT(get_time() - start_time, 20s);
   for (Machine& table : get_cluster().get_tables()) table.row_faults.lacks_staging_space = false;
   require_value(publish_job());
 }
