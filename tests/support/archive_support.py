@@ -41,7 +41,14 @@ def is_restorable(target, *arguments):
 
 
 def wait_for_version(target, version):
-    wait_until(lambda: is_restorable(target, "--version", version), f"the archiving of version {version}")
+    """Waits until all keys are restorable at `version`, which includes the copies of earlier imports."""
+
+    def is_whole():
+        process = run_offline("restore", target, "--verify-only")
+        intervals = json.loads(process.stdout)["intervals"] if process.returncode == 0 else []
+        return any(interval["min_version"] <= version <= interval["max_version"] for interval in intervals)
+
+    wait_until(is_whole, f"the archiving of version {version}")
 
 
 @contextlib.contextmanager
