@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "common/time.h"
@@ -16,9 +17,20 @@ class BacklogModel {
   static constexpr std::size_t kMinBacklogCount = 256;
 
   // `backlog_count` includes the request itself.
-  void add_sample(Duration latency, std::size_t backlog_count) {
-    mean_latency_ += (latency - mean_latency_) / kSampleCount;
-    mean_backlog_count_ += (static_cast<double>(backlog_count) - mean_backlog_count_) / kSampleCount;
+  void add_sample(Instant send_time, Instant now, std::size_t backlog_count) {
+    // It has overtaken a long backlog without any other reply. That backlog is held and no queue, so earlier samples
+    // predict nothing.
+    const bool has_overtaken_backlog = backlog_count >= kMinBacklogCount && send_time >= sample_time_ + kProbeInterval;
+    const double weight = has_overtaken_backlog ? 1 : 1 / kSampleCount;
+    mean_latency_ += (now - send_time - mean_latency_) * weight;
+    mean_backlog_count_ += (static_cast<double>(backlog_count) - mean_backlog_count_) * weight;
+    sample_time_ = now;
+  }
+
+  // Returns whether a request must be accepted against the prediction, which nothing else would correct.
+  // `last_acceptance_time` is that of the previous request.
+  bool needs_probe(Instant last_acceptance_time, Instant now) const {
+    return now >= std::max(sample_time_, last_acceptance_time) + kProbeInterval;
   }
 
   // Returns whether a request behind `backlog_count` others is expected to be answered within `duration`.
@@ -29,9 +41,11 @@ class BacklogModel {
 
  private:
   static constexpr double kSampleCount = 64;
+  static constexpr Duration kProbeInterval = 10ms;
 
   std::chrono::duration<double> mean_latency_{};
   double mean_backlog_count_ = 1;
+  Instant sample_time_;
 };
 
 }  // namespace tillerkv

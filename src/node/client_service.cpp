@@ -77,8 +77,12 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
     case proto::Message::kWatchRequest:
       watches_.handle_request(id, message.watch_request());
       return {};
-    case proto::Message::kSubscriptionRequest:
-      return subscriptions_.handle_request(id, message.subscription_request());
+    case proto::Message::kSubscriptionRequest: {
+      const proto::SubscriptionRequest& request = message.subscription_request();
+      if (request.ends_stream() && request.stream_id() == 0) watches_.set_subscribed(id, false);
+      if (!request.subscriptions().empty()) watches_.set_subscribed(id, true);
+      return subscriptions_.handle_request(id, request);
+    }
     case proto::Message::kLogPageRequest:
       log_pages_.handle_request(id, channel, message.log_page_request());
       return {};
@@ -126,6 +130,11 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
         id, request,
         format_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the restore ended",
                      request.version(), restore.first_version));
+  }
+  // A pin lasts only if a leader logs it. Without a quorum, the node's table servers may be cut off together with it.
+  if (request.is_pin_probe() && !store_.get_lease().get_view().is_reachable) {
+    return refuse_read(id, request,
+                       format_error(ErrorCode::unavailable, "the node reaches no quorum of the log replicas"));
   }
   if (request.timeout_ms() == 0 || request.timeout_ms() > kMaxReadTimeoutMs) request.set_timeout_ms(kMaxReadTimeoutMs);
   if (!request.starts_transaction() ||

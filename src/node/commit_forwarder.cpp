@@ -146,7 +146,9 @@ void CommitForwarder::send_batch(RequestClass request_class, Instant now) {
     const Duration remaining = entry->deadline - now;
     const std::size_t in_flight_count = queue.window.get_in_flight_count();
     if (request_class != RequestClass::commit || !can_commit() ||
-        backlog_model_.can_finish_within(remaining / 2, in_flight_count)) {
+        backlog_model_.can_finish_within(remaining / 2, in_flight_count) ||
+        backlog_model_.needs_probe(commit_send_time_, now)) {
+      if (request_class == RequestClass::commit) commit_send_time_ = now;
       send_request(*entry, now);
     } else if (now - entry->arrival_time < (entry->deadline - entry->arrival_time) / kAdmissionTimeoutDivisor) {
       return;
@@ -243,7 +245,7 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   if (entry->is_in_flight) {
     get_queue(entry->request_class).window.record_reply(reply.id(), now);
     if (entry->request_class == RequestClass::commit) {
-      backlog_model_.add_sample(now - entry->send_time, entry->backlog_count);
+      backlog_model_.add_sample(entry->send_time, now, entry->backlog_count);
     }
   }
   if (entry->is_abandoned) return;
@@ -347,7 +349,13 @@ bool CommitForwarder::can_start_transaction(std::size_t starting_count, Duration
   const std::size_t backlog_count = held_with_reads_count_ + starting_count;
   if (!sender_) return backlog_count < std::max(backlog_limit_, kElectionBacklogCount);
   if (commits_since_start_ >= kMaxCommitsPerStart) return true;
-  return backlog_count < backlog_limit_ && backlog_model_.can_finish_within(max_delay, backlog_count);
+  return backlog_count < backlog_limit_ && (backlog_model_.can_finish_within(max_delay, backlog_count) ||
+                                            backlog_model_.needs_probe(transaction_start_time_, loop_.get_time()));
+}
+
+void CommitForwarder::record_transaction_start() {
+  commits_since_start_ = 0;
+  transaction_start_time_ = loop_.get_time();
 }
 
 std::size_t CommitForwarder::get_held_count() const {

@@ -46,7 +46,7 @@ class CommitForwarder {
   // False if the commit of one more transaction, after `starting_count` others, would only wait here while its snapshot
   // ages, or would take longer than `max_delay`.
   bool can_start_transaction(std::size_t starting_count, Duration max_delay) const;
-  void record_transaction_start() { commits_since_start_ = 0; }
+  void record_transaction_start();
   // Counts transactions that will need credits, but have no commit yet, in the next report of this node's demand.
   void report_waiting_transactions(std::size_t count);
   std::size_t get_held_count() const;
@@ -123,7 +123,9 @@ class CommitForwarder {
   std::optional<Error> write_error_;
   bool accepts_deletions_ = false;
   BacklogModel backlog_model_;
-  proto::Message reply_message_;  // Reused, which saves an allocation for each reply.
+  Instant transaction_start_time_;  // The last one.
+  Instant commit_send_time_;        // The last one in RequestClass::commit.
+  proto::Message reply_message_;    // Reused, which saves an allocation for each reply.
 
   // By ID, from first_id_; null once answered.
   std::deque<std::unique_ptr<Entry>> entries_;

@@ -253,7 +253,15 @@ void LeaderLocator::update_route() {
     set_sender(route_.is_relay || route_.address.empty() ? nullptr : peers_.at(route_.address).link.get());
   }
   forwarder_.set_limits(get_announcement(route_.address));
-  handle_change_(get_announcement(is_route_indirect() || detector_.is_suspected() ? "" : route_.address));
+  const proto::Announcement& announcement = get_announcement(route_.address);
+  if (!is_route_indirect() && !detector_.is_suspected()) return handle_change_(announcement);
+  // This node relays nothing then, but must learn why it is to take over.
+  proto::Announcement handover;
+  if (announcement.successor_address() == identity_.address) {
+    handover.set_successor_address(identity_.address);
+    handover.set_unreadable_key(announcement.unreadable_key());
+  }
+  handle_change_(handover);
 }
 
 void LeaderLocator::describe_route(proto::NodeStatus& status) const {

@@ -77,6 +77,9 @@ void LeaseHost::set_relay_announcement(proto::Announcement announcement) {
       successor != announcer_.get_relay_announcement().successor_address()) {
     candidacy_.defer_election(std::chrono::milliseconds(announcement.successor_head_start_ms()));
   }
+  if (successor == identity_.address && announcement.epoch() == 0 && !announcement.unreadable_key().empty()) {
+    health_.record_handover(create_failed_reach_handover(store_.get_log_reader().get_commit_point().epoch));
+  }
   announcer_.set_relay_announcement(std::move(announcement));
 }
 

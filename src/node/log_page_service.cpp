@@ -14,32 +14,36 @@ constexpr std::size_t kMaxUnsentBytes = std::size_t{8} << 20;
 }  // namespace
 
 void LogPageService::handle_request(ChannelId id, const Channel& channel, const proto::LogPageRequest& request) {
-  if (const Result<void> admission = admit_request(channel, request); !admission) {
+  Queue& queue = request.range().end() > kSystemKeyBegin ? system_queue_ : feed_queue_;
+  if (const Result<void> admission = admit_request(channel, request, queue); !admission) {
     return send_error(id, request.id(), admission.error());
   }
-  waiting_requests_.push_back(
+  queue.waiting_requests.push_back(
       {id,
        request.id(),
        {request.range().begin(), request.range().end(), request.after_version(), request.until_version()}});
-  waiting_bytes_ += waiting_requests_.back().count_bytes();
-  start_requests();
+  queue.waiting_bytes += queue.waiting_requests.back().count_bytes();
+  start_requests(queue);
 }
 
-Result<void> LogPageService::admit_request(const Channel& channel, const proto::LogPageRequest& request) const {
+Result<void> LogPageService::admit_request(const Channel& channel, const proto::LogPageRequest& request,
+                                           const Queue& queue) const {
   RETURN_IF_ERROR(validate_log_range(request.range().begin(), request.range().end(), channel.get_peer_role()));
-  if (waiting_bytes_ >= kMaxWaitingBytes) {
-    return make_error(ErrorCode::overloaded, "{} change feeds wait at the node", waiting_requests_.size());
+  if (queue.waiting_bytes >= kMaxWaitingBytes) {
+    return make_error(ErrorCode::overloaded, "{} change feeds wait at the node", queue.waiting_requests.size());
   }
   return check_delivery(channel, request.after_version());
 }
 
-void LogPageService::start_requests() {
-  for (; started_count_ < kMaxStartedCount && !waiting_requests_.empty(); waiting_requests_.pop_front()) {
-    waiting_bytes_ -= waiting_requests_.front().count_bytes();
-    auto& [id, request_id, query] = waiting_requests_.front();
+void LogPageService::start_requests(Queue& queue) {
+  for (; queue.started_count < kMaxStartedCount && !queue.waiting_requests.empty();
+       queue.waiting_requests.pop_front()) {
+    queue.waiting_bytes -= queue.waiting_requests.front().count_bytes();
+    auto& [id, request_id, query] = queue.waiting_requests.front();
     if (!channels_.find_channel(id)) continue;
-    ++started_count_;
-    const auto callback = std::bind_front(&LogPageService::handle_page, this, id, request_id, query.after_version);
+    ++queue.started_count;
+    const auto callback =
+        std::bind_front(&LogPageService::handle_page, this, std::ref(queue), id, request_id, query.after_version);
     store_.get_log_reader().read_page(std::move(query), callback);
   }
 }
@@ -56,10 +60,10 @@ Result<void> LogPageService::check_delivery(const Channel& channel, Version afte
   return make_error(ErrorCode::overloaded, "{} reply bytes are unsent", channel.get_queued_bytes());
 }
 
-void LogPageService::handle_page(ChannelId id, std::uint64_t request_id, Version after_version,
+void LogPageService::handle_page(Queue& queue, ChannelId id, std::uint64_t request_id, Version after_version,
                                  Result<EncodedLogPage>& page) {
-  --started_count_;
-  start_requests();
+  --queue.started_count;
+  start_requests(queue);
   Channel* channel = channels_.find_channel(id);
   if (!channel) return;
   if (!page) return send_error(id, request_id, page.error());

@@ -26,20 +26,26 @@ class LogPageService {
     LogPageQuery query;
   };
 
-  Result<void> admit_request(const Channel& channel, const proto::LogPageRequest& request) const;
-  void start_requests();
+  struct Queue {
+    std::deque<WaitingRequest> waiting_requests;
+    std::size_t waiting_bytes = 0;
+    std::size_t started_count = 0;
+  };
+
+  Result<void> admit_request(const Channel& channel, const proto::LogPageRequest& request, const Queue& queue) const;
+  void start_requests(Queue& queue);
   // Applies to a request, and again to its page.
   Result<void> check_delivery(const Channel& channel, Version after_version) const;
-  void handle_page(ChannelId id, std::uint64_t request_id, Version after_version, Result<EncodedLogPage>& page);
+  void handle_page(Queue& queue, ChannelId id, std::uint64_t request_id, Version after_version,
+                   Result<EncodedLogPage>& page);
   void send_error(ChannelId id, std::uint64_t request_id, const Error& error) const;
 
   Store& store_;
   const ChannelServer& channels_;
   CommitPoint& known_point_;
   PointAuthenticator& authenticator_;
-  std::deque<WaitingRequest> waiting_requests_;
-  std::size_t waiting_bytes_ = 0;
-  std::size_t started_count_ = 0;
+  Queue feed_queue_;
+  Queue system_queue_;  // The requests of archives and restores, which include system rows and need the admin role.
 };
 
 }  // namespace tillerkv

@@ -34,7 +34,17 @@ void WatchService::handle_request(ChannelId channel_id, const proto::WatchReques
   }
 }
 
+void WatchService::set_subscribed(ChannelId channel_id, bool is_subscribed) {
+  if (!is_subscribed) {
+    subscribed_ids_.erase(channel_id);
+    return;
+  }
+  subscribed_ids_.insert(channel_id);
+  if (!isolation_timer_->is_pending()) isolation_timer_->start(kIsolationCheckInterval);
+}
+
 void WatchService::handle_close(ChannelId channel_id) {
+  subscribed_ids_.erase(channel_id);
   const auto entry = clients_.find(channel_id);
   if (entry == clients_.end()) return;
   entry->second.is_closed = true;
@@ -76,15 +86,17 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
 // Without a log quorum, the node cannot tell an idle replica from a stale one. The watches stay registered, because a
 // client may have no better node.
 void WatchService::check_isolation() {
-  const bool has_watches = quota_.get_count() > 0;
+  const bool has_watches = quota_.get_count() > 0 || !subscribed_ids_.empty();
   if (has_watches) isolation_timer_->start(kIsolationCheckInterval);
   const bool is_isolated = has_watches && !lease_.get_view().is_reachable;
   if (!std::exchange(was_isolated_, is_isolated) || !is_isolated) return;
   const Result<WatchEvent> warning =
       make_error(ErrorCode::unavailable, "the node reaches no quorum of the log replicas");
+  std::set<ChannelId> channel_ids = subscribed_ids_;
   for (const auto& [channel_id, client] : clients_) {
-    if (!client.watches.empty()) send_reply(channel_id, /*id=*/0, warning);
+    if (!client.watches.empty()) channel_ids.insert(channel_id);
   }
+  for (const ChannelId channel_id : channel_ids) send_reply(channel_id, /*id=*/0, warning);
 }
 
 void WatchService::handle_ending(ChannelId channel_id, Client& client, std::uint64_t id,

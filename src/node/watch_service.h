@@ -23,6 +23,8 @@ class WatchService {
 
   void handle_request(ChannelId channel_id, const proto::WatchRequest& request);
   void handle_close(ChannelId channel_id);
+  // A client with subscriptions is warned of the node's isolation like one with watches.
+  void set_subscribed(ChannelId channel_id, bool is_subscribed);
   std::size_t get_watch_count() const { return quota_.get_count(); }
 
  private:
@@ -73,6 +75,7 @@ class WatchService {
   WatchQuota heavy_client_quota_ = WatchQuota::create_for_heavy_clients();  // Counts the same watches.
   std::shared_ptr<const Error> last_error_;   // Consecutive endings with one error share it.
   std::set<ChannelId> deferred_channel_ids_;  // The clients that are closed or have unsent endings.
+  std::set<ChannelId> subscribed_ids_;
   std::unique_ptr<Timer> slice_timer_;
   bool was_isolated_ = false;  // At the last check_isolation.
   std::unique_ptr<Timer> isolation_timer_;

@@ -230,8 +230,9 @@ void SimulatedNetwork::detach_host(SimulatedHost& host, bool is_silent) {
 std::unique_ptr<Connection> SimulatedNetwork::open_connection(SimulatedLoop& loop, const std::string& address,
                                                               Service service) {
   Machine& source = get_machine(loop.get_host().get_address());
-  auto socket = std::make_shared<Socket>(source, get_machine(address), service);
-  auto peer = std::make_shared<Socket>(get_machine(address), source, service, socket);
+  Machine& target = get_machine(resolver_ ? resolver_(loop.get_host().get_address(), address) : address);
+  auto socket = std::make_shared<Socket>(source, target, service);
+  auto peer = std::make_shared<Socket>(target, source, service, socket);
   socket->peer = peer;
   if (source.host == &loop.get_host()) {
     socket->loop = &loop;

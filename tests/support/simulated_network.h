@@ -79,6 +79,9 @@ class SimulatedNetwork {
   // it can schedule a task that does.
   void set_filter(Filter filter);
   void retry_held_frames();
+  // `resolver` returns the address that a new connection from its first argument to its second reaches, like a proxy.
+  using AddressResolver = std::function<std::string(const std::string&, const std::string&)>;
+  void set_address_resolver(AddressResolver resolver) { resolver_ = std::move(resolver); }
 
   // The remaining methods are for the simulated host and loop.
   void attach_host(SimulatedHost& host);
@@ -110,6 +113,7 @@ class SimulatedNetwork {
   SimulatedScheduler& scheduler_;
   NetworkOptions options_;
   Filter filter_;
+  AddressResolver resolver_;
   std::map<std::string, std::unique_ptr<Machine>> machines_;
   std::vector<SocketPtr> held_sockets_;
 };

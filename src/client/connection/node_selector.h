@@ -30,7 +30,7 @@ class NodeSelector {
   void report_late_success(const proto::Message& request);
   // The active node has lost all replicas of a watch that begins at `key`.
   void report_watch_failure(std::string_view key);
-  // A PinRequest has no reply, so a probe tests whether the active node can pass it to a replica of every shard.
+  // A PinRequest has no reply, so a probe tests whether the active node reaches every shard, and a quorum of the log.
   void check_pin_delivery();
   // The active node holds watches and reaches no log quorum, so its replicas may be stale without its knowledge.
   void report_isolation();

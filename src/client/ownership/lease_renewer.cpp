@@ -1,6 +1,7 @@
 #include "client/ownership/lease_renewer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/test_hooks.h"
 #include "protocol/ownership_rows.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr std::size_t kWorkingPathCount = 2;
 // A TTL passes only while the leader hears most nodes, so few rounds of this many random ones find one of those.
 constexpr std::size_t kSearchPathCount = 4;
+// Of those, to the address of one proxy, where each connection may reach another node.
+constexpr std::size_t kProxyPathCount = 2;
 constexpr std::size_t kMaxPathCount = 14;
 // Also how long a path is kept before it may give way to another one.
 constexpr Duration kIdleTimeout = 1s;
@@ -30,6 +33,7 @@ void LeaseRenewer::require_calls(std::uint64_t token, CallCount call_count) {
 void LeaseRenewer::start_round() {
   const bool is_first_round = round_time_ == Instant::max();
   const std::size_t working_count = select_paths();
+  if (working_count == 0) reopen_proxy_paths();
   if (is_first_round || is_safeguard_enabled("lease_path_search")) {
     open_paths(working_count == 0 && !is_first_round ? kSearchPathCount : kWorkingPathCount - working_count);
   }
@@ -50,24 +54,43 @@ std::size_t LeaseRenewer::select_paths() {
       selected.emplace(path.channel->get_peer().incarnation(), &path);
     }
   }
-  if (selected.size() == kWorkingPathCount) {
-    std::erase_if(paths_, [&](const Path& path) {
-      return std::ranges::none_of(selected, [&](const auto& entry) { return entry.second == &path; });
-    });
-  }
+  std::erase_if(paths_, [&](const Path& path) {
+    const auto selected_paths = std::views::values(selected);
+    return std::ranges::count(selected_paths, &path) == 0 &&
+           (selected.size() == kWorkingPathCount ||
+            std::ranges::count(selected_paths, path.address, &Path::address) > 0);
+  });
   return selected.size();
+}
+
+void LeaseRenewer::reopen_proxy_paths() {
+  std::erase_if(proxy_addresses_,
+                [this](const std::string& address) { return std::ranges::count(nodes_.addresses, address) == 0; });
+  std::vector<std::string> addresses(proxy_addresses_.begin(), proxy_addresses_.end());
+  for (std::size_t count = 0; count < kProxyPathCount && !addresses.empty(); ++count) {
+    // The nodes' own addresses may all be unreachable, and their paths must not keep these out.
+    const auto unopened = std::ranges::find_if(paths_, [this](const Path& path) {
+      return !path.channel->is_open() && !proxy_addresses_.contains(path.address);
+    });
+    if (paths_.size() >= kMaxPathCount && unopened != paths_.end()) paths_.erase(unopened);
+    if (!reserve_path()) return;
+    open_path(addresses[loop_.draw_random() % addresses.size()]);
+  }
+}
+
+bool LeaseRenewer::reserve_path() {
+  if (paths_.size() < kMaxPathCount) return true;
+  const auto oldest = std::ranges::find(paths_, false, &Path::is_working);
+  if (oldest == paths_.end() || loop_.get_time() - oldest->start_time < kIdleTimeout) return false;
+  paths_.erase(oldest);
+  return true;
 }
 
 void LeaseRenewer::open_paths(std::size_t count) {
   if (count == 0) return;
   std::vector<std::string> addresses = nodes_.addresses;
   for (const Path& path : paths_) std::erase(addresses, path.address);
-  for (; count > 0 && !addresses.empty(); --count) {
-    if (paths_.size() >= kMaxPathCount) {
-      const auto oldest = std::ranges::find(paths_, false, &Path::is_working);
-      if (oldest == paths_.end() || loop_.get_time() - oldest->start_time < kIdleTimeout) return;
-      paths_.erase(oldest);
-    }
+  for (; count > 0 && !addresses.empty() && reserve_path(); --count) {
     auto address = std::ranges::find(addresses, nodes_.preferred_address);
     if (address == addresses.end()) {
       address = addresses.begin() + static_cast<std::ptrdiff_t>(loop_.draw_random() % addresses.size());
@@ -83,6 +106,9 @@ void LeaseRenewer::open_path(const std::string& address) {
       loop_, loop_.connect(address, Service::client), nodes_.identity, kIdleTimeout, Role::server,
       Channel::Handlers{.handle_open =
                             [this, path] {
+                              if (path->channel->get_peer().address() != path->address) {
+                                proxy_addresses_.insert(path->address);
+                              }
                               for (auto& [token, lease] : leases_) send_renewal(*path, token, lease);
                             },
                         .handle_message =

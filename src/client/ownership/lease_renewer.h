@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "protocol/channel.h"
 
@@ -46,8 +47,13 @@ class LeaseRenewer {
   };
 
   void start_round();
-  // Returns how many distinct nodes have confirmed the last round. If that is enough, closes all other paths.
+  // Returns how many distinct nodes have confirmed the last round. Closes the other paths to their addresses, and
+  // all others if those nodes are enough.
   std::size_t select_paths();
+  // Opens further paths to addresses that are no node's own, whether or not they already have one.
+  void reopen_proxy_paths();
+  // Returns whether another path may be opened. It may close an old one that does not work.
+  bool reserve_path();
   void open_paths(std::size_t count);
   void open_path(const std::string& address);
   void send_renewal(Path& path, std::uint64_t token, Lease& lease);
@@ -57,6 +63,7 @@ class LeaseRenewer {
   Nodes nodes_;
   std::map<std::uint64_t, Lease> leases_;  // By token.
   std::list<Path> paths_;                  // Oldest first.
+  std::set<std::string> proxy_addresses_;  // A node with another address has answered there.
   Instant round_time_ = Instant::max();    // Of the next round.
   std::unique_ptr<Timer>
       round_timer_;  // Created with the first lease, because the constructor may run on another thread.

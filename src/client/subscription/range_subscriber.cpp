@@ -191,7 +191,10 @@ Result<void> RangeSubscriber::handle_reply(ConnectionId connection_id, const pro
     if (entry != streams_.end()) RETURN_IF_ERROR(handle_update(*entry->second, update, reply.point().version()));
   }
   for (const std::uint64_t stream_id : reply.ended_stream_ids()) {
-    if (auto entry = streams_.extract(stream_id)) ended_streams_.push_back(std::move(entry.mapped()));
+    auto entry = streams_.extract(stream_id);
+    if (!entry) continue;
+    const Stream& stream = *ended_streams_.emplace_back(std::move(entry.mapped()));
+    if (!stream.ids.empty()) report_failure(*find_range(stream, stream.ids.back()));
   }
   return {};
 }
@@ -202,7 +205,10 @@ void RangeSubscriber::handle_routes(const proto::SubscriptionRoutes& routes) {
   for (const proto::SubscriptionRoutes::Route& route : routes.routes()) {
     if (route.stream_id() == 0) {
       visit_ids(route.ids(), [&](std::uint64_t id) {
-        if (RangeState* range = find_range(*unrouted_, id)) listener_.handle_interruption(*range, /*is_failure=*/true);
+        RangeState* range = find_range(*unrouted_, id);
+        if (!range) return;
+        report_failure(*range);
+        listener_.handle_interruption(*range, /*is_failure=*/true);
       });
       continue;
     }
@@ -217,6 +223,16 @@ void RangeSubscriber::handle_routes(const proto::SubscriptionRoutes& routes) {
     });
   }
   for (const proto::SubscriptionRoutes::Split& split : routes.splits()) handle_split(split);
+}
+
+void RangeSubscriber::report_failure(const RangeState& range) const {
+  NodeSelector& selector = core_.get_dispatcher().get_selector();
+  if (!selector.needs_reports()) return;
+  proto::Message message;
+  proto::RangeRequest& request = *message.mutable_read_request()->add_ranges();
+  request.set_begin(range.bounds.begin);
+  request.set_end(range.bounds.end);
+  selector.report_delay(message);
 }
 
 void RangeSubscriber::handle_split(const proto::SubscriptionRoutes::Split& split) {

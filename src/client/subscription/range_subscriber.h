@@ -56,6 +56,8 @@ class RangeSubscriber {
   void send_cancellations();
   void send_version_requests();
   void handle_routes(const proto::SubscriptionRoutes& routes);
+  // Lets the NodeSelector check whether the active node can read `range`. An idle client has no other request to fail.
+  void report_failure(const RangeState& range) const;
   void handle_split(const proto::SubscriptionRoutes::Split& split);
   Result<void> handle_update(Stream& stream, const proto::StreamUpdate& update, Version version);
   void confirm_subscription(RangeState& range, std::uint64_t id);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -19,6 +20,7 @@ class ContactClock {
   struct Step {
     Instant begin;
     Instant end;
+    double clock_rate = 1;  // At least 1: how much faster this node's clock runs than those of most nodes.
   };
 
   // Call in each heartbeat interval, in every role. `reaches_leader`: another node leads, and this one reaches it.
@@ -27,8 +29,14 @@ class ContactClock {
   std::optional<Step> record_heartbeat(const std::string& address, Instant now);
 
  private:
+  struct Heartbeats {
+    Instant last_time;
+    // The last two, by this node's clock. A delayed heartbeat lengthens only one of them.
+    std::array<Duration, 2> intervals{};
+  };
+
   std::size_t node_count_ = 1;
-  std::map<std::string, Instant> heartbeat_times_;
+  std::map<std::string, Heartbeats> heartbeats_;  // By address.
   std::optional<Instant> time_;
 };
 

@@ -58,11 +58,13 @@ void LeaseExpiry::advance_clock(ContactClock::Step step) {
     const LeaseTable::Lease& lease = *leases_.find_lease(lease_id);
     const Duration ttl = get_ttl(lease);
     Countdown countdown = countdowns_.try_emplace(lease.row.token(), Countdown{start_time_}).first->second;
-    countdown.counted_duration += std::clamp(step.end - std::max(step.begin, countdown.renewal_time), Duration::zero(),
-                                             std::min(kMaxCountedStep, ttl / kMinStepsPerTtl));
-    if (step.end - step.begin > ttl + ContactClock::kHeartbeatInterval) {
+    const Duration silent_duration = step.end - std::max(step.begin, countdown.renewal_time);
+    countdown.counted_duration += std::clamp(std::chrono::duration_cast<Duration>(silent_duration / step.clock_rate),
+                                             Duration::zero(), std::min(kMaxCountedStep, ttl / kMinStepsPerTtl));
+    if ((step.end - step.begin) / step.clock_rate > ttl + ContactClock::kHeartbeatInterval) {
       count_probe("lease_outlasts_outage");
-      countdown.earliest_end_time = step.end + kOutageGracePeriod;
+      countdown.earliest_end_time =
+          step.end + std::chrono::duration_cast<Duration>(kOutageGracePeriod * step.clock_rate);
     }
     if (countdown.has_expired(ttl) && step.end >= countdown.earliest_end_time) expired_ids_.push_back(lease_id);
     if ((countdown.has_missed_renewals(ttl) || countdown.inherited_duration > Duration::zero()) &&

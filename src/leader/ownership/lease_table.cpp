@@ -55,6 +55,7 @@ void LeaseTable::finish_load() {
 void LeaseTable::rebuild_leases() {
   leases_.clear();
   live_ids_.clear();
+  ended_bytes_ = 0;
   newest_ids_.clear();
   head_.Clear();
   for (const auto& [key, value] : committed_rows_) apply_row(key, value);
@@ -72,8 +73,10 @@ void LeaseTable::apply_row(std::string_view key, const Value& value) {
     const std::uint64_t lease_id = decode_key_number(kLeaseRowPrefix, key);
     Lease& lease = leases_[lease_id];
     live_ids_.erase(lease_id);
+    ended_bytes_ -= lease.count_ended_bytes();
     if (value) {
       lease.row = decode_row<proto::OwnerLeaseRow>(*value);
+      ended_bytes_ += lease.count_ended_bytes();
       if (lease.is_live()) live_ids_.insert(lease_id);
       std::uint64_t& newest_id = newest_ids_[lease.row.name()];
       newest_id = std::max(newest_id, lease_id);

@@ -20,8 +20,16 @@ namespace tillerkv {
 // A modifying method appends its writes to `mutations`, and takes a `version` in the open batch.
 class LeaseTable {
  public:
+  // No lease is opened while the ended ones, which remain as long as they own client IDs, take this much.
+  static constexpr std::size_t kMaxEndedLeaseBytes = std::size_t{32} << 20;
+  static constexpr std::size_t kEndedLeaseOverheadBytes = 256;
+
   struct Lease {
     bool is_live() const { return row.id() != 0 && row.end_version() == 0; }
+    // Its share of kMaxEndedLeaseBytes.
+    std::size_t count_ended_bytes() const {
+      return row.end_version() == 0 ? 0 : kEndedLeaseOverheadBytes + row.name().size() + row.value().size();
+    }
 
     proto::OwnerLeaseRow row;
     std::uint64_t session_count = 0;
@@ -44,6 +52,7 @@ class LeaseTable {
     return lease != nullptr && lease->is_live();
   }
   const std::set<std::uint64_t>& get_live_ids() const { return live_ids_; }
+  std::size_t get_ended_bytes() const { return ended_bytes_; }
   Version get_removed_open_version() const { return head_.removed_open_version(); }
 
   const Lease& open_lease(const proto::OwnershipRequest& request, Version version, std::string& mutations);
@@ -76,6 +85,7 @@ class LeaseTable {
   // The decoded rows, after all changes.
   absl::flat_hash_map<std::uint64_t, Lease> leases_;
   std::set<std::uint64_t> live_ids_;
+  std::size_t ended_bytes_ = 0;
   std::map<std::string, std::uint64_t> newest_ids_;  // By name. Absent once that lease's row is removed.
   proto::OwnerLeaseHead head_;
 

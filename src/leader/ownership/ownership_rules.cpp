@@ -22,6 +22,12 @@ bool check_lease_opening(const RequestView& request, const LeaseTable::Lease* ne
     return reject_request(reply, ErrorCode::conflict, "a lease named {} may have been opened after version {}",
                           quote_key(request.ownership->name()), request.snapshot_version);
   }
+  if (leases.get_ended_bytes() >= LeaseTable::kMaxEndedLeaseBytes) {
+    return reject_request(reply, ErrorCode::too_large,
+                          "the ended leases that still own client IDs have reached their limit of {} bytes; claim, "
+                          "open or delete those IDs",
+                          LeaseTable::kMaxEndedLeaseBytes);
+  }
   return leases.get_live_ids().size() < kMaxLeaseCount || (newest && newest->is_live()) ||
          reject_request(reply, ErrorCode::too_large, "the cluster has reached its limit of {} live leases",
                         kMaxLeaseCount);

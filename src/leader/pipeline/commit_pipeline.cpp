@@ -101,8 +101,9 @@ void CommitPipeline::end_expired_leases() {
 void CommitPipeline::submit_request(PendingRequest&& pending) {
   if (pending.request.kind == Request::RENEW_LEASE) {
     lease_expiry_.renew_lease(pending.request.ownership->token(), loop_.get_time());
-    HeldReply held{pending.origin, {.id = pending.request.id}};
-    return release_reply(held);
+    // The client looks for other paths only while it gets no reply, so a deposed leader must send none.
+    validations_.emplace_back(log_.confirm_lease(), HeldReply{pending.origin, {.id = pending.request.id}});
+    return;
   }
   ++request_count_;
   const bool is_validation = is_plain_validation(pending.request);

@@ -35,7 +35,7 @@ class CommitPipeline {
                  const LeaderOptions& options, Resolver& resolver, const CommitPoint& commit_point,
                  ReplySender send_reply);
 
-  // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded` and that to a renewal.
+  // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded`.
   void submit_request(PendingRequest&& pending);
   void handle_commit();
   void handle_confirmation(std::uint64_t round);

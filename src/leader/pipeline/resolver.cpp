@@ -242,13 +242,14 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
   const std::string_view client_id = request.client_id;
   const std::optional<ClientCache::Entry> entry = find_client_entry(client_id);
   if (!entry) return MissingRows{};
-  if (request.kind == Request::DELETE_CLIENT && !find_tombstone_key())
-    return MissingRows{.entry = entry, .is_tombstone_key = true};
   Result<ClientRecord> record = ClientRecord::decode_row(entry->row);
   if (!record) {
     encode_error(record.error(), *reply.mutable_error());
     return std::nullopt;
   }
+  // A loaded tombstone stays cached under the client's own ID when a rollback forgets the key.
+  if ((request.kind == Request::DELETE_CLIENT || record->is_deleted()) && !find_tombstone_key())
+    return MissingRows{.entry = entry, .is_tombstone_key = true};
   if (record->get_lease_id() != 0 && !leases_.is_loaded()) return MissingRows{.is_lease_table = true};
 
   bool is_changed = false;

@@ -117,6 +117,8 @@ class Resolver {
   }
   // True after a rollback, until a batch has moved the log past the undone versions.
   bool has_unsealed_versions() const { return assigned_version_ > sealed_version_; }
+  // The highest version in the conflict index is at most this.
+  Version get_assigned_version() const { return assigned_version_; }
   // Returns the open batch, which always has a new version, and opens the next.
   Batch seal_batch(std::uint64_t history_time_ms);
   void set_committed_version(Version version);

@@ -18,8 +18,11 @@ constexpr Duration kAnnouncementTimeout = 100ms;
 constexpr Duration kHandoverTimeout = 20ms;
 // After a handover, the other nodes start their elections first.
 constexpr Duration kHandoverDeferral = 300ms;
-// A standby or a deposed leader keeps its state this long, since a new leader may name it as a standby.
+// A standby or a deposed leader keeps its state until a leader has served this long without naming it as a standby.
 constexpr Duration kDemotionDelay = 2s;
+// After an outage of the store, the list of standbys may be lost, and the nodes reconnect at different times. A node
+// without a conflict history waits this much longer.
+constexpr Duration kOutageDeferral = 400ms;
 
 }  // namespace
 
@@ -58,13 +61,21 @@ Version Candidacy::get_conflict_floor() const {
 
 bool Candidacy::is_standby() const { return contains_name(lease_.get_view().standbys, address_); }
 
+bool Candidacy::has_lease_holder() const {
+  const LeaseView& view = lease_.get_view();
+  return view.is_reachable && !view.is_vacant;
+}
+
 bool Candidacy::is_epoch_start_committed() const {
   return get_commit_point().index >= get_log()->get_epoch_start().index;
 }
 
 void Candidacy::handle_view_change() {
+  const LeaseView& view = lease_.get_view();
+  if (std::exchange(was_reachable_, view.is_reachable) && !view.is_reachable) is_after_outage_ = true;
+  if (has_lease_holder() && !view.standbys.empty()) is_after_outage_ = false;
   update_following();
-  if (!lease_.get_view().is_vacant) failure_count_ = 0;
+  if (!view.is_vacant) failure_count_ = 0;
   if (has_role<Follower>()) schedule_election();
 }
 
@@ -72,6 +83,8 @@ void Candidacy::update_following() {
   if (get_log() || (is_standby() && !is_withdrawn_)) {
     demotion_timer_->cancel();
     if (!has_role<Leader>()) state_.start_following();
+  } else if (!has_lease_holder()) {
+    demotion_timer_->cancel();
   } else if (!state_.is_empty() && !demotion_timer_->is_pending()) {
     demotion_timer_->start(kDemotionDelay);
   }
@@ -82,6 +95,7 @@ Duration Candidacy::draw_election_delay() {
   const auto rank = state_.is_lagging() ? standbys.end() : std::ranges::find(standbys, address_);
   Duration delay = kRankDelay * (rank - standbys.begin());
   if (rank == standbys.end()) delay += loop_.draw_jitter(kFollowerJitter);
+  if (is_after_outage_ && !state_.get_resolver()) delay += kOutageDeferral;
   if (failure_count_ > 0) {
     const Duration backoff = kMinRetryDelay * (1 << std::min(failure_count_ - 1, kMaxRetryDoublings));
     delay += backoff / 2 + loop_.draw_jitter(backoff);
@@ -128,12 +142,7 @@ void Candidacy::handle_lease_acquired(FencedLog& log) {
   LOG_INFO("acquired the lease of epoch {}", epoch_start.epoch);
   CHECK(has_role<Candidate>());
   role_ = Recovering{&log};
-  if (state_.is_lagging(epoch_start.index - 1)) {
-    count_probe("takeover_by_lagging_standby");
-    LOG_WARNING("replay is at index {} of {}; skipping to the tail of the log, without the conflict history",
-                state_.get_resolver()->get_last_replayed().index, epoch_start.index);
-    state_.discard_state();
-  }
+  if (state_.may_lag(epoch_start.index - 1)) state_.follow_tail();
   count_probe(state_.get_resolver() ? "takeover_by_standby" : "takeover_without_standby");
   role_timer_->cancel();
   update_following();

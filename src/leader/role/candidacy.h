@@ -71,6 +71,7 @@ class Candidacy : private Lease::Holder {
     return std::holds_alternative<Role>(role_);
   }
   bool is_standby() const;
+  bool has_lease_holder() const;
   bool is_epoch_start_committed() const;
 
   void handle_view_change();
@@ -99,6 +100,8 @@ class Candidacy : private Lease::Holder {
   std::unique_ptr<Timer> role_timer_;
   std::unique_ptr<Timer> demotion_timer_;
   bool is_withdrawn_ = false;
+  bool was_reachable_ = false;    // In the last view.
+  bool is_after_outage_ = false;  // The store has been unreachable since a leader last named its standbys.
   int failure_count_ = 0;
   Instant deferred_until_;
   std::uint64_t announced_epoch_ = 0;

@@ -47,7 +47,9 @@ Comparison compare_appends(const LeaderHealth& leader, const proto::PeerReport* 
 }
 
 Comparison compare_client_rows(const LeaderHealth& leader, const proto::PeerReport* node) {
-  if (!node || leader.unreadable_key.empty() || node->readable_key() != leader.unreadable_key) return std::nullopt;
+  if (leader.unreadable_key.empty()) return std::nullopt;
+  if (!node) return make_advantage(kPresumed);
+  if (node->readable_key() != leader.unreadable_key) return std::nullopt;
   return make_advantage(kMeasured);
 }
 
@@ -182,6 +184,14 @@ std::optional<HandoverRule::Decision> HandoverRule::evaluate_nodes(const LeaderH
   }
   if (evidence_[previous_handover_.criterion()].absent_duration >= backoff) previous_handover_.clear_backoff_ms();
   return std::nullopt;
+}
+
+Handover create_failed_reach_handover(std::uint64_t epoch) {
+  Handover handover;
+  handover.set_epoch(epoch);
+  handover.set_criterion(Handover::REACH);
+  handover.set_backoff_ms(to_milliseconds(kBackoffFactor * kPresumed));
+  return handover;
 }
 
 std::string describe_deficit(Handover::Criterion criterion, const LeaderHealth& leader) {

@@ -65,6 +65,10 @@ class HandoverRule {
   std::array<Evidence, proto::Handover::Criterion_ARRAYSIZE> evidence_;
 };
 
+// What a node reports if the leader of `epoch` has chosen it, although it is silent, for the criterion CLIENT_ROWS. The
+// nodes that it does not reach are then known to be no better.
+proto::Handover create_failed_reach_handover(std::uint64_t epoch);
+
 // Completes the sentence "This leader ...".
 std::string describe_deficit(proto::Handover::Criterion criterion, const LeaderHealth& leader);
 

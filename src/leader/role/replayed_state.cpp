@@ -8,7 +8,10 @@ namespace {
 
 // A standby lags if it is behind by this many times replay_tail_bytes. See journal/standby-lag.md.
 constexpr double kMaxLagRatio = 4;
-constexpr double kRecordSampleCount = 64;
+constexpr int kRecordSampleCount = 64;
+// A rolled-back resolver indexes later writes at its highest version, until the log has reached that. Only a restore or
+// an import skips more versions than this, and the log would then never reach it.
+constexpr Version kMaxRolledBackVersionCount = Version{1} << 16;
 
 }  // namespace
 
@@ -26,9 +29,15 @@ void ReplayedState::start_following() {
   log_.follow_log(*this, resolver_ ? commit_point_.index + 1 : 0, options_.replay_tail_bytes);
 }
 
+void ReplayedState::follow_tail() {
+  stop_following();
+  is_following_ = is_awaiting_tail_ = true;
+  log_.follow_log(*this, 0, options_.replay_tail_bytes);
+}
+
 void ReplayedState::stop_following() {
   log_.stop_following();
-  is_following_ = false;
+  is_following_ = is_awaiting_tail_ = false;
 }
 
 void ReplayedState::discard_state() {
@@ -38,7 +47,9 @@ void ReplayedState::discard_state() {
 }
 
 void ReplayedState::roll_back() {
-  resolver_->has_replaced_system_rows() ? discard_state() : resolver_->roll_back(commit_point_);
+  const bool has_skipped_versions =
+      resolver_->get_assigned_version() - commit_point_.version > kMaxRolledBackVersionCount;
+  resolver_->has_replaced_system_rows() || has_skipped_versions ? discard_state() : resolver_->roll_back(commit_point_);
 }
 
 void ReplayedState::replay_deferred_records() {
@@ -60,8 +71,20 @@ bool ReplayedState::is_lagging(std::uint64_t index) const {
   return record_count * mean_record_bytes_ > kMaxLagRatio * static_cast<double>(options_.replay_tail_bytes);
 }
 
+bool ReplayedState::may_lag(std::uint64_t index) const {
+  // A former leader that is no standby has no samples of the records after its own.
+  return is_lagging(index) || (resolver_ && !is_following_ && index > commit_point_.index + kRecordSampleCount);
+}
+
 void ReplayedState::handle_log_gap(const RecordHeader& base) {
-  reset_resolver(base);
+  if (!std::exchange(is_awaiting_tail_, false)) {
+    reset_resolver(base);
+  } else if (base.index > commit_point_.index) {
+    count_probe("takeover_by_lagging_standby");
+    LOG_WARNING("replay is at index {}; skipping to the tail of the log at index {}, without the conflict history",
+                commit_point_.index, base.index);
+    reset_resolver(base);
+  }
   handle_progress_();
 }
 
@@ -78,6 +101,8 @@ void ReplayedState::reset_resolver(const RecordHeader& base) {
 
 void ReplayedState::handle_log_records(std::span<const LogRecordPtr> records, bool is_committed) {
   for (const LogRecordPtr& record : records) {
+    // The records of follow_tail may begin before the commit point.
+    if (record->get_header().index <= commit_point_.index) continue;
     // The log does not hold the restored outcomes, sessions and leases, so their publication is a gap.
     const proto::ImportJob* job = record->find_publication();
     if ((job && job->end() > kSystemKeyBegin) || has_deferred_records()) {

@@ -20,6 +20,8 @@ class ReplayedState : private LogReader::Listener {
 
   // Continues after the commit point, or starts near the end of the log. Does nothing while it follows.
   void start_following();
+  // Continues near the end of the log. The resolver stays only if that omits no record. Requires a resolver.
+  void follow_tail();
   void stop_following();
   // Stops following, and forgets everything.
   void discard_state();
@@ -40,6 +42,8 @@ class ReplayedState : private LogReader::Listener {
   bool is_lagging(std::uint64_t index) const;
   // The same for the newest committed index.
   bool is_lagging() const { return is_lagging(log_.get_commit_point().index); }
+  // The same for `index`, or there is no estimate.
+  bool may_lag(std::uint64_t index) const;
 
  private:
   void handle_log_gap(const RecordHeader& base) override;
@@ -55,6 +59,7 @@ class ReplayedState : private LogReader::Listener {
   const LeaderOptions& options_;
   std::function<void()> handle_progress_;
   bool is_following_ = false;
+  bool is_awaiting_tail_ = false;  // From follow_tail until its gap.
   CommitPoint commit_point_;
   double mean_record_bytes_ = 0;  // Of the recently replayed records.
   std::unique_ptr<Resolver> resolver_;

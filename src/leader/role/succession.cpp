@@ -34,6 +34,7 @@ Succession::Succession(EventLoop& loop, const Identity& identity, const LeaderOp
                        Candidacy& candidacy, const PeerService& peers, Announcer& announcer, HealthMonitor& health)
     : loop_(loop),
       options_(options),
+      lease_(lease),
       candidacy_(candidacy),
       peers_(peers),
       announcer_(announcer),
@@ -65,6 +66,8 @@ Version Succession::compute_required_floor(Duration retention) const {
 }
 
 void Succession::update_standbys(const PeerReports& reports) {
+  // Without a quorum, no node reports that it is eligible.
+  if (!lease_.is_reachable) return;
   selector_.update_standbys(reports, compute_required_floor(options_.conflict_retention), loop_.get_time(),
                             loop_.draw_random());
   candidacy_.get_log()->set_standbys(selector_.get_standbys());

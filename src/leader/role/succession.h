@@ -27,6 +27,7 @@ class Succession {
 
   EventLoop& loop_;
   const LeaderOptions& options_;
+  const LeaseView& lease_;
   Candidacy& candidacy_;
   const PeerService& peers_;
   Announcer& announcer_;

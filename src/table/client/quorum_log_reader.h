@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/keys.h"
 #include "store/commit_log.h"
 #include "table/client/lease/election.h"
 #include "table/client/lease/tail_fetcher.h"
@@ -27,7 +28,8 @@ class QuorumLogReader : public LogReader {
   void follow_log(Listener& listener, std::uint64_t next_index, std::size_t tail_bytes) override;
   void stop_following() override;
   void read_page(LogPageQuery query, PageCallback callback) override {
-    pages_.read_page(std::move(query), std::move(callback));
+    LogPageRouter& router = query.end > kSystemKeyBegin ? system_pages_ : pages_;
+    router.read_page(std::move(query), std::move(callback));
   }
 
   bool is_following() const { return follower_ != nullptr; }
@@ -56,6 +58,8 @@ class QuorumLogReader : public LogReader {
   std::uint64_t next_index_ = 0;  // Of the record that follower_ delivers next; 0 before its first base.
   std::optional<TailFetcher> tail_;
   LogPageRouter pages_{loop_, discovery_};
+  // The pages of archives and restores have their own connections, and so wait behind no page of a change feed.
+  LogPageRouter system_pages_{loop_, discovery_};
 };
 
 }  // namespace tillerkv

@@ -10,6 +10,8 @@ constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kRoundInterval = 2ms;
 // The cursor of an idle range advances at this interval.
 constexpr Duration kEmptyPageDelay = 100ms;
+// A cursor is old if a later version was committed more than one to two of these ago.
+constexpr Duration kRecentInterval = 1s;
 // Limits the pages that one chunk may fill, and those that a channel has not sent.
 constexpr std::size_t kMaxBufferedBytes = std::size_t{32} << 20;
 // Clients parse the pages, and are deployed independently of the cluster version.
@@ -53,6 +55,7 @@ Result<void> LogPageServer::handle_message(ChannelId id, const proto::Message& m
                   .reply_time = loop_.get_time() + kEmptyPageDelay};
   request.reply.set_id(query.id());
   request.reply.set_version(query.after_version());
+  request.request_class = classify_request(request);
   requests_.push_back(std::move(request));
   schedule_round();
   return {};
@@ -68,34 +71,53 @@ void LogPageServer::start_round() {
   is_in_round_ = true;
   needs_round_ = false;
   next_round_time_ = loop_.get_time() + kRoundInterval;
-  for (Request& request : requests_) request.is_due = true;
+  step_index_ = 0;
+  for (Request& request : requests_) {
+    request.request_class = classify_request(request);
+    request.is_due = true;
+  }
   load_next_chunk();
 }
 
-void LogPageServer::load_next_chunk() {
-  std::optional<Version> lowest_version;
-  for (Request& request : requests_) {
-    const Channel* channel = channels_.find_channel(request.channel_id);
-    if (channel && channel->get_queued_bytes() > kMaxBufferedBytes) {
-      request.is_due = false;
-      needs_round_ = true;
-    }
-    if (request.is_due) lowest_version = std::min(lowest_version.value_or(UINT64_MAX), request.reply.version());
-  }
-  if (!lowest_version) {
-    is_in_round_ = false;
-    if (needs_round_) schedule_round();
-    return;
-  }
-  log_loop_.post([this, version = *lowest_version] {
-    needs_commit_notification_ = true;
-    load_chunk_(version, [this, version](Chunk chunk) {
-      loop_.post([this, version, chunk = std::move(chunk)] { handle_chunk(version, chunk); });
-    });
-  });
+LogPageServer::RequestClass LogPageServer::classify_request(const Request& request) const {
+  if (request.filter.ranges->front().end > kSystemKeyBegin) return RequestClass::system;
+  return request.reply.version() >= recent_version_ ? RequestClass::recent : RequestClass::old;
 }
 
-void LogPageServer::handle_chunk(Version after_version, const Chunk& chunk) {
+std::optional<Version> LogPageServer::select_cursor(const Step& step) const {
+  std::optional<Version> cursor;
+  for (const Request& request : requests_) {
+    if (!request.is_due || request.request_class != step.request_class) continue;
+    const Channel* channel = channels_.find_channel(request.channel_id);
+    if (channel && channel->get_queued_bytes() > kMaxBufferedBytes) continue;
+    cursor = std::min(cursor.value_or(UINT64_MAX), request.reply.version());
+    if (!step.selects_lowest_cursor) break;
+  }
+  return cursor;
+}
+
+void LogPageServer::load_next_chunk() {
+  while (step_index_ < kRoundSteps.size()) {
+    const Step step = kRoundSteps[step_index_++];
+    const std::optional<Version> cursor = select_cursor(step);
+    if (!cursor) continue;
+    return log_loop_.post([this, step, version = *cursor] {
+      needs_commit_notification_ = true;
+      load_chunk_(version, [this, step, version](Chunk chunk) {
+        loop_.post(
+            [this, step, version, chunk = std::move(chunk)] { handle_chunk(step.request_class, version, chunk); });
+      });
+    });
+  }
+  is_in_round_ = false;
+  if (needs_round_ || std::ranges::any_of(requests_, &Request::is_due)) schedule_round();
+}
+
+void LogPageServer::handle_chunk(RequestClass request_class, Version after_version, const Chunk& chunk) {
+  if (loop_.get_time() >= sample_time_ + kRecentInterval) {
+    sample_time_ = loop_.get_time();
+    recent_version_ = std::exchange(sampled_version_, chunk.newest_committed.last_version);
+  }
   const std::span<const LogRecordPtr> records = chunk.records ? *chunk.records : std::span<const LogRecordPtr>();
   // The chunk answers the requests whose cursors are in [after_version, max_cursor].
   Version max_cursor = chunk.records ? UINT64_MAX : after_version;
@@ -104,10 +126,15 @@ void LogPageServer::handle_chunk(Version after_version, const Chunk& chunk) {
   for (const LogRecordPtr& record : records) chunk_bytes += record->get_bytes().size();
 
   std::vector<Request*> group;
-  for (Request& request : requests_) {
+  std::list<Request> scanned_requests;
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto position = next++;
+    Request& request = *position;
     proto::LogPageReply& reply = request.reply;
-    if (reply.version() < after_version || reply.version() > max_cursor) continue;
+    if (request.request_class != request_class || reply.version() < after_version || reply.version() > max_cursor)
+      continue;
     if (group.size() * chunk_bytes > kMaxBufferedBytes) break;
+    scanned_requests.splice(scanned_requests.end(), requests_, position);
     group.push_back(&request);
     request.is_due = false;
     request.is_scanned = true;
@@ -117,6 +144,7 @@ void LogPageServer::handle_chunk(Version after_version, const Chunk& chunk) {
       reply.set_commit_time_ms(chunk.newest_committed.commit_time_ms);
     }
   }
+  requests_.splice(requests_.end(), scanned_requests);
   if (!records.empty()) {
     if (group.size() > 1) count_probe("log_chunk_shared_by_pages");
     fill_pages(group, records);
@@ -158,8 +186,11 @@ void LogPageServer::send_finished_pages() {
     channels_.send_message(request.channel_id, message);
     return true;
   });
-  const auto next = std::ranges::find_if(requests_, [&](const Request& request) { return request.reply_time > now; });
-  if (next != requests_.end()) reply_timer_->start(next->reply_time - now);
+  Instant next_time = Instant::max();
+  for (const Request& request : requests_) {
+    if (request.reply_time > now) next_time = std::min(next_time, request.reply_time);
+  }
+  if (next_time != Instant::max()) reply_timer_->start(next_time - now);
 }
 
 }  // namespace tillerkv

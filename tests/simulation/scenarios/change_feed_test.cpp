@@ -157,6 +157,43 @@ TEST_F(ChangeFeedTest, EachOfManyIdleFeedsSoonReceivesOnlyItsOwnRange) {
   EXPECT_EQ(get_result_name(wait_for(std::move(reads[1]))), "closed");
 }
 
+TEST_F(ChangeFeedTest, ManyOldCursorsDelayNeitherArchiveNorCurrentFeed) {
+  ClusterOptions options = get_default_options();
+  options.table.log.cache_bytes = 1;
+  options.table.log.retention_bytes = std::size_t{1} << 30;
+  options.table.log.storage.segment_bytes = 4 << 20;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  std::vector<Version> versions(40);
+  for (Version& version : versions) {
+    version = require_value(wait_for(set_value(database, "large", std::string(600'000, 'v'))));
+  }
+  const client::RawClient client(database, kDefaultTimeout);
+  const auto read_page = [&](KeyRange range, Version after_version) {
+    return client::read_log_page(client, {std::move(range), after_version});
+  };
+  for (int count = 0; count < 25; ++count) require_value(wait_for(read_page({"idle", "idlf"}, versions.back())));
+  std::deque<Future<client::LogPage>> old_pages;
+  const auto start_old_pages = [&](std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      old_pages.push_back(read_page({"idle", "idlf"}, versions[index % (versions.size() - 1)]));
+    }
+  };
+  const auto measure_page = [&](KeyRange range) {
+    const Version version = commit_key(database);
+    const Duration start_time = get_time();
+    EXPECT_FALSE(require_value(wait_for(read_page(std::move(range), version - 1))).records.empty());
+    return get_time() - start_time;
+  };
+
+  start_old_pages(2000);
+  EXPECT_LT(measure_page({"feed/", "feed0"}) / 1ms, 10);
+  start_old_pages(2000);
+  EXPECT_LT(measure_page(client::LogQuery().range) / 1ms, 10);
+
+  for (Future<client::LogPage>& page : old_pages) require_value(wait_for(std::move(page)));
+}
+
 TEST_F(ChangeFeedTest, LogPageHasTheClientRowInTheBatchOfItsCommit) {
   start_feed_cluster();
   const Database database = connect_client(get_follower());

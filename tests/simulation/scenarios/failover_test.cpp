@@ -159,6 +159,66 @@ TEST_F(StandbyLagTest, LaggingStandbySkipsToTailAndRejectsOlderSnapshots) {
   EXPECT_EQ(get_result_name(wait_for(transaction.commit())), "transaction_too_old");
 }
 
+TEST_F(FailoverTest, SmallLagAfterLargeCommitsKeepsHistory) {
+  ClusterOptions options = get_default_options();
+  options.node.leader.replay_tail_bytes = 64 << 10;
+  options.table.log.storage.segment_bytes = 4 << 20;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  const Transaction transaction = database.begin({.allow_stale = true});
+  require_value(wait_for(transaction.get("item")));
+  for (int index = 0; index < 30; ++index) {
+    const Transaction large = database.begin();
+    for (char byte = 'A'; byte <= 'Z'; ++byte) require_value(large.set(std::string(9000, byte), ""));
+    require_value(wait_for(large.commit()));
+  }
+  run_for(20ms);
+  bool is_leader_alive = true;
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    return is_leader_alive && frame.target_address.starts_with("node") && frame.get_type() == Message::kFollowBatch;
+  });
+  for (int index = 0; index < 8; ++index) require_value(wait_for(set_value(database, "other", "")));
+
+  is_leader_alive = false;
+  get_cluster().kill_process(get_leader());
+
+  require_value(transaction.set("item", "value"));
+  EXPECT_TRUE(is_success(wait_for(transaction.commit())));
+  release_frames();
+}
+
+// The parameters are the number of log replicas that fail, and whether they restart instead of pausing.
+class LogOutageTest : public Scenario, public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(LogOutageTest, OpenTransactionsCommitAfterwards) {
+  const auto [failed_count, is_restart] = GetParam();
+  ClusterOptions options = get_default_options();
+  options.node_count = 9;
+  options.node.leader.replay_tail_bytes = 2048;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  for (int outage = 0; outage < 3; ++outage) {
+    run_for(3s);
+    const Transaction transaction = database.begin();
+    require_value(wait_for(transaction.get("item")));
+    for (int index = 0; index < 20; ++index) require_value(wait_for(set_value(database, std::string(1000, 'k'), "")));
+    run_for(100ms);
+
+    for (int index = 0; index < failed_count; ++index) {
+      is_restart ? get_cluster().kill_process(get_table(index)) : get_table(index).host->set_paused(true);
+    }
+    run_for(4s);
+    for (int index = 0; index < failed_count; ++index) {
+      is_restart ? get_cluster().start_process(get_table(index)) : get_table(index).host->set_paused(false);
+    }
+
+    require_value(transaction.set("item", "value"));
+    EXPECT_TRUE(is_success(wait_for(transaction.commit()))) << "outage " << outage;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Quorum, LogOutageTest, testing::Combine(testing::Values(2, 3), testing::Bool()));
+
 TEST_F(FailoverTest, PartitionBetweenTwoReplicasKeepsLeader) {
   start_cluster();
   get_network().set_partitioned(get_table(0).address, get_table(1).address, true);

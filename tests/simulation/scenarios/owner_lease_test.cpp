@@ -139,6 +139,67 @@ TEST_F(OwnerLeaseTest, HealthyLeasesOutliveFaultsOfStore) {
   EXPECT_TRUE(is_success(wait_for(start_increment(session))));
 }
 
+TEST_F(OwnerLeaseTest, HealthyLeasesOutlivePartitionOfLeaderWithAnotherNode) {
+  start_nodes(5);
+  const Engine& reader = start_engine(get_leader());
+  for (int index = 0; index < 20; ++index) start_engine(get_cluster().get_nodes()[index % 5]);
+  for (int index = 0; index < 3; ++index) {
+    run_for(4s);
+    partition_machines({&get_leader(), &get_follower(index)});
+    run_for(3s);
+    get_network().heal_partitions();
+    ASSERT_EQ(count_live_leases(reader), 21);
+  }
+}
+
+TEST_F(OwnerLeaseTest, LeaseBehindLoadBalancerOutlivesPartitionOfItsNode) {
+  start_nodes();
+  const Engine& reader = start_engine(get_leader());
+  std::vector<std::string> backends;
+  get_network().set_isolated("firewall:1", true);
+  get_network().set_address_resolver([&, count = 0U](const std::string& source, const std::string& target) mutable {
+    if (source != "remote:1") return target;
+    return target == "balancer:1" ? backends[count++ % backends.size()] : "firewall:1";
+  });
+  SimulatedHost host(get_network(), "remote:1");
+  Machine& node = get_follower();
+  backends = {node.address};
+  const Database database =
+      require_value(create_database(host.create_loop("client"), "balancer:1", {}, &host.create_loop("renew")));
+  const OwnerLease lease = require_value(wait_for(database.open_lease("remote", {.ttl = kTtl})));
+  run_for(4s);
+
+  // The load balancer does not notice the partition.
+  backends.push_back(get_leader().address);
+  partition_machines({&node});
+  run_for(3s);
+
+  EXPECT_EQ(count_live_leases(reader), 2);
+  database.close();
+  run_for(100ms);
+  get_network().set_address_resolver(nullptr);
+}
+
+TEST_F(OwnerLeaseTest, FastClockOfLeaderEndsOnlyDeadEnginesLease) {
+  start_nodes();
+  const Engine& reader = start_engine(get_follower());
+  const Engine& dead = start_engine(get_follower());
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  get_leader().host->set_clock_rate(3);
+  run_for(4s);
+  const Engine& paused = start_engine(get_follower());
+
+  dead.host->set_paused(true);
+  paused.host->set_paused(true);
+  run_for(kTtl * 3 / 5);
+  paused.host->set_paused(false);
+  run_for(2 * kTtl);
+
+  EXPECT_EQ(count_live_leases(reader), 2);
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+  get_leader().host->set_clock_rate(1);
+}
+
 TEST_F(OwnerLeaseTest, LeaderThatHearsFewNodesEndsNoLease) {
   start_nodes(5);
   const Engine& engine = start_engine(get_follower());
@@ -354,6 +415,55 @@ TEST_F(SessionEventTest, ReportsWritesOfOtherClientsOnce) {
   run_for(100ms);
 
   EXPECT_THAT(read_events(events), ElementsAre("actor written"));
+}
+
+// The parameter is the number of table servers that the engine's node still reaches.
+class IsolatedNodeEventTest : public SessionEventTest, public testing::WithParamInterface<int> {};
+
+TEST_P(IsolatedNodeEventTest, IdleEngineThatHasReturnedToItsNodeGetsWrittenEvent) {
+  start_nodes();
+  Machine& node = get_follower();
+  const Engine& engine = start_engine(node);
+  const Session session = claim_actor(engine, "actor");
+  const Stream<SessionEvent> events = engine.database.read_session_events();
+  get_cluster().kill_process(node);
+  run_for(500ms);
+  get_cluster().start_process(node);
+  run_for(10s);
+  read_events(events);
+
+  GetParam() == 0 ? partition_machines({&node}) : partition_machines({&node, &get_table(0)});
+  run_for(1s);
+  require_value(wait_for(set_value(connect_client(get_leader()), "actor/mail", "")));
+  run_for(4s);
+
+  EXPECT_THAT(read_events(events), ElementsAre("actor written"));
+}
+
+INSTANTIATE_TEST_SUITE_P(ReachedTables, IsolatedNodeEventTest, testing::Values(0, 1));
+
+TEST_F(SessionEventTest, IdleEngineLeavesNodeThatReachesNoShardReplica) {
+  start_nodes();
+  Machine& node = get_follower();
+  const Engine& engine = start_engine(node);
+  const Session session = claim_actor(engine, "actor");
+  const Stream<SessionEvent> events = engine.database.read_session_events();
+  get_cluster().kill_process(node);
+  run_for(500ms);
+  get_cluster().start_process(node);
+  run_for(10s);
+  read_events(events);
+
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    return frame.target_address == node.address && frame.source_address.starts_with("table") &&
+           frame.service != Service::log;
+  });
+  run_for(1s);
+  require_value(wait_for(set_value(connect_client(get_leader()), "actor/mail", "")));
+  run_for(6s);
+
+  EXPECT_THAT(read_events(events), ElementsAre("actor written"));
+  release_frames();
 }
 
 TEST_F(SessionEventTest, ReportsEveryCauseOfFenceOfIdleSession) {

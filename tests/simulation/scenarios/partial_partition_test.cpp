@@ -35,6 +35,22 @@ TEST_F(PartialPartitionTest, LeaderThatCannotReadClientRowsHandsOverToNodeThatCa
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 1);
 }
 
+TEST_F(PartialPartitionTest, LeaderThatCannotReadClientRowsHandsOverToSilentNodeWhichStays) {
+  const Machine& connected_node = get_follower(2);
+  for (const Machine& node : get_cluster().get_nodes()) {
+    if (&node == &connected_node) continue;
+    hold_shard_reads(node);
+    get_network().set_partitioned(node.address, connected_node.address, true);
+  }
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  const Duration start_time = get_time();
+  EXPECT_TRUE(is_success(wait_for(set_value(connect_client(connected_node, true), "row", "value"))));
+  EXPECT_LT(get_time() - start_time, 10s);
+  run_for(25s);
+  EXPECT_EQ(get_leader().name, connected_node.name);
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 1);
+}
+
 TEST_F(PartialPartitionTest, LeaderReportsUnreadableClientRowsAndStaysIfNoNodeCanReadThem) {
   for (const Machine& node : get_cluster().get_nodes()) hold_shard_reads(node);
   const std::uint64_t epoch = get_monitor().get_leader_epoch();

@@ -75,5 +75,47 @@ TEST_F(ReservationLimitsTest, RunsCommitOnManyKeysAtOnce) {
   EXPECT_EQ(starved_count, 0);
 }
 
+TEST_F(ReservationLimitsTest, HeldCommitsDelayNoTransactionOnOtherKeys) {
+  const Database database = connect_client(get_follower(), /*has_one_address=*/true);
+  // Reserves `key` through a commit that conflicts.
+  const auto reserve_key = [&](const std::string& key, Duration duration) {
+    const Version version = require_value(wait_for(set_value(database, key, "")));
+    proto::Message message;
+    proto::CommitRequest& request = *message.mutable_commit_request();
+    request.set_client_id(key);
+    request.set_sequence(1);
+    request.set_snapshot_version(version - 1);
+    append_read_range(*request.mutable_reads(), {key, ""});
+    append_mutation(*request.mutable_mutations(), {MutationType::set, key, ""});
+    request.set_reservation_token(version);
+    request.set_reservation_ms(to_milliseconds(duration));
+    ASSERT_TRUE(require_value(wait_for(send_request(get_leader(), message))).commit_reply().is_reserved());
+  };
+  const auto start_update = [&](const std::string& read_key, const std::string& written_key, Duration timeout) {
+    return database.run(
+        [read_key, written_key](Transaction& transaction) -> Future<void> {
+          if (const auto value = co_await transaction.get(read_key); !value) co_return std::unexpected(value.error());
+          co_return transaction.add(written_key, 1);
+        },
+        timeout);
+  };
+  reserve_key("hot/0", 2s);
+  reserve_key("hot/1", 6s);
+  std::vector<Future<void>> held_updates;
+  for (int index = 0; index < 600; ++index, run_for(1ms)) {
+    held_updates.push_back(start_update("unwritten", fmt::format("hot/{}", index % 2), 30s));
+  }
+  run_for(1500ms);
+
+  for (int index = 0; index < 10; ++index) {
+    const Duration start_time = get_time();
+    EXPECT_TRUE(is_success(wait_for(start_update("other", "other", 1s))));
+    EXPECT_LT(get_time() - start_time, 100ms);
+  }
+
+  EXPECT_FALSE(held_updates.back().await_ready());
+  for (Future<void>& update : held_updates) require_value(wait_for(std::move(update)));
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation

@@ -55,6 +55,13 @@ void Scenario::wait_until(absl::FunctionRef<bool()> condition, Duration timeout)
                                        to_milliseconds(get_time()), get_monitor().describe_tables()));
 }
 
+void Scenario::partition_machines(const std::vector<Machine*>& machines) {
+  for (Machine* other : get_cluster().get_machines()) {
+    if (std::ranges::count(machines, other) > 0) continue;
+    for (const Machine* machine : machines) get_network().set_partitioned(machine->address, other->address, true);
+  }
+}
+
 void Scenario::intercept_frames(FrameAction action, FramePredicate predicate) {
   rules_.emplace_back(action, std::move(predicate));
   simulation_->set_filter([this](const SimulatedFrame& frame) {

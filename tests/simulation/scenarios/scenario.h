@@ -61,6 +61,8 @@ class Scenario : public testing::Test {
     return future.await_resume();
   }
 
+  // Cuts the links between `machines` and all other servers. Clients still reach both sides.
+  void partition_machines(const std::vector<Machine*>& machines);
   // Applies `action` to the frames that `predicate` accepts. The first matching rule decides.
   void intercept_frames(FrameAction action, FramePredicate predicate);
   void release_frames();

@@ -48,6 +48,15 @@ TEST_F(IdleSnapshotTest, OutlastsPartitionBeforeItsFirstPin) {
   expect_snapshot_after_pin_duration();
 }
 
+TEST_F(IdleSnapshotTest, OutlastsPartitionOfItsNodeTogetherWithOneTableServer) {
+  run_for(2s);
+  partition_machines({node_, &get_table(0)});
+  expect_snapshot_after_pin_duration();
+  get_network().heal_partitions();
+  run_for(3s);
+  EXPECT_EQ(require_value(wait_for(snapshot_->get("item"))), "old");
+}
+
 TEST_F(IdleSnapshotTest, StaysWithNodeThatReachesOtherReplicas) {
   get_network().set_partitioned(node_->address, get_table(0).address, true);
   expect_snapshot_after_pin_duration();

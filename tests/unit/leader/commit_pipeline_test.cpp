@@ -66,5 +66,54 @@ TEST_F(CommitPipelineTest, NewestVersionIsValidAfterRollbackWithoutWrites) {
   EXPECT_EQ(execute_request(leader, validation), "success");
 }
 
+class RollbackTest : public LeaderFixture {
+ protected:
+  // `leader` learns that it was deposed, rolls back, and wins the next election.
+  void elect_again(TestLeader& leader) {
+    leader.hooks.reports_fencing = true;
+    database.expire_lease();
+    leader.submit_request(make_request(Request::VALIDATE, 0));
+    ASSERT_TRUE(scheduler.run_until([&] { return leader.is_serving(database.epoch); }));
+  }
+};
+
+TEST_F(RollbackTest, CachedTombstoneIsWritableAfterRollbackOfAnotherDeletion) {
+  for (const Request::Kind kind : {Request::ACKNOWLEDGE, Request::GET_OUTCOME, Request::COMMIT}) {
+    Request deletion = make_request(Request::DELETE_CLIENT, 0);
+    deletion.set_client_id(fmt::format("deleted-{}", std::to_underlying(kind)));
+    ASSERT_EQ(execute_request(elect_leader(), deletion), "success");
+    TestLeader& leader = elect_leader();
+    ASSERT_EQ(execute_request(leader, deletion), "success");
+    ++database.epoch;
+    ASSERT_EQ(execute_request(leader, make_request(Request::DELETE_CLIENT, 0)), "no reply");
+    elect_again(leader);
+
+    Request request = make_request(kind, 1);
+    request.set_client_id(deletion.client_id());
+    EXPECT_NE(execute_request(leader, request), "no reply");
+    leader.hooks.reports_fencing = false;
+  }
+}
+
+TEST_F(RollbackTest, UndoneVersionAdvanceLeavesLaterHistoryExact) {
+  options.replay_tail_bytes = 1 << 20;
+  TestLeader& leader = elect_leader();
+  ASSERT_EQ(execute_request(leader, make_request(Request::COMMIT, 1)), "success");
+  ++database.epoch;
+  Request advance = make_request(Request::ADMIN, 0);
+  advance.mutable_admin()->mutable_restore()->set_step(proto::AdminRequest::Restore::ADVANCE_VERSION);
+  advance.mutable_admin()->mutable_restore()->set_backup_version(1'000'000'000);
+  leader.submit_request(advance);
+  ASSERT_EQ(execute_request(leader, make_request(Request::COMMIT, 2)), "no reply");
+  ASSERT_EQ(execute_request(elect_leader(), make_request(Request::COMMIT, 3)), "success");
+  Request validation = make_request(Request::VALIDATE, 0);
+  validation.set_snapshot_version(database.get_commit_point().version);
+  append_read_range(*validation.mutable_reads(), {"count", ""});
+
+  elect_again(leader);
+
+  EXPECT_EQ(execute_request(leader, validation), "success");
+}
+
 }  // namespace
 }  // namespace tillerkv

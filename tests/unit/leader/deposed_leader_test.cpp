@@ -50,5 +50,12 @@ TEST_F(DeposedLeaderTest, AdminRequestIsNotRejectedFromObsoleteTopology) {
   EXPECT_EQ(execute_request(deposed, request), "no reply");
 }
 
+TEST_F(DeposedLeaderTest, RenewalOfOwnerLeaseIsNotConfirmed) {
+  Request renewal = make_request(Request::RENEW_LEASE, 0);
+  renewal.mutable_ownership()->set_token(1);
+  EXPECT_EQ(execute_request(elect_leader(), renewal), "success");
+  EXPECT_EQ(execute_request(deposed, renewal), "no reply");
+}
+
 }  // namespace
 }  // namespace tillerkv

@@ -106,6 +106,38 @@ TEST_F(OwnershipTest, CopyOfRefusedClaimFailsAfterEndOrReleaseOfOwner) {
   }
 }
 
+TEST_F(OwnershipTest, EndedLeasesThatOwnIdsAreLimited) {
+  constexpr int kExpectedCount = (32 << 20) / (256 + 4 + kMaxLeaseValueBytes);
+  const auto submit_and_wait = [&](const Request& request) {
+    const std::uint64_t id = leader->submit_request(request);
+    EXPECT_TRUE(scheduler.run_until([&] { return leader->replies.contains(id); }));
+    return get_reply_name(*leader, id);
+  };
+  const auto replace_lease = [&] {
+    Request request = make_lease_opening("name", ++token, get_version());
+    request.mutable_ownership()->set_value(std::string(kMaxLeaseValueBytes, 'v'));
+    return submit_and_wait(request);
+  };
+  const auto claim_id = [&](std::uint64_t lease_id, int index) {
+    Request claim = make_claim(lease_id);
+    claim.set_client_id(std::to_string(index));
+    return submit_and_wait(claim);
+  };
+  std::uint64_t lease_id = 0;
+  int count = 0;
+  for (; count < kExpectedCount + 10 && replace_lease() == "success"; ++count) {
+    lease_id = decode_lease_record(get_last_reply().lease_row()).value().id;
+    ASSERT_EQ(claim_id(lease_id, count), "success");
+  }
+  EXPECT_NEAR(count, kExpectedCount, 2);
+  leader = &elect_leader();
+  EXPECT_EQ(replace_lease(), "too_large");
+
+  ASSERT_EQ(claim_id(lease_id, 0), "success");
+
+  EXPECT_EQ(replace_lease(), "success");
+}
+
 TEST_F(OwnershipTest, ReleaseFencesItsSession) {
   const std::uint64_t lease_id = open_lease("first");
   const Request claim = make_claim(lease_id);
