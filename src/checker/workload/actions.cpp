@@ -182,11 +182,14 @@ Future<void> Actions::delete_client() {
   std::uint64_t generation = 0;
   for (std::uint64_t count = 2 + recorder_.draw_below(2); count > 0; --count) {
     AWAIT_OR_RETURN(source, recorder_.open_session(id.client_id));
+    const bool precedes_deletion = generation == 0;
     if (std::exchange(generation, source.session->get_generation()) >= source.session->get_generation()) {
       recorder_.report_violation(format_error(ErrorCode::corruption, "client {} reuses generation {} after a deletion",
                                               id.client_id, generation));
     }
-    co_await recorder_.commit_copy(source, id, "resend", body);
+    // If the first copy was never sent, this one decides the outcome, which the deletion discards.
+    if (co_await recorder_.commit_copy(source, id, "resend", body) == Outcome::unknown && precedes_deletion)
+      co_await recorder_.resolve_outcome(id);
     co_await commit_without_waiting(source, body);
     while (!recorder_.is_expired() && co_await recorder_.delete_client(id.client_id) != Outcome::succeeded) {
       co_await recorder_.sleep_up_to(options_.max_short_timeout);
