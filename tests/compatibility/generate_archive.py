@@ -5,8 +5,10 @@ Usage, with the binary and the Python package of that release:
 
 The archive holds `cluster` (the data directory of three killed table servers), `backup` and `expected.json`. The rows
 of the first phase are flushed to row files. Those of the second phase exist only in the log.
+From release 0.3.0 on, it also holds `continuous`, and the rows include queues, an import and an ended owner lease.
 """
 
+import contextlib
 import json
 import pathlib
 import signal
@@ -15,8 +17,11 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import threading
+import time
 
 import tillerkv
+from archive_support import start_archiver
 from local_cluster import start_cluster, wait_until
 from process_support import find_base_port
 
@@ -69,6 +74,36 @@ def write_phase(db, phase):
     }
 
 
+def write_queue_and_lease(db):
+    """Leaves one dead letter, three due messages, a replaced timer, and an ended lease that owns one client ID."""
+    db.run(lambda transaction: transaction.enqueue(b"queue", b"failed", message_id=b"failed"))
+    session = db.open_session(b"consumer")
+
+    def consume_messages():
+        with contextlib.suppress(tillerkv.Error):
+            session.consume(b"queue", lambda transaction, message: 1 / 0, max_attempts=1)
+
+    consumer = threading.Thread(target=consume_messages)
+    consumer.start()
+    wait_until(lambda: db.snapshot().get_range(*tillerkv.get_prefix_range(b"queue/dead")), "the dead letter")
+    session.close()
+    consumer.join()
+    db.run(lambda transaction: transaction.enqueue(b"queue", b"first"))
+    db.run(lambda transaction: transaction.enqueue(b"queue", b"second", message_id=b"second"))
+    for value, delay in ((b"replaced", 1e9), (b"third", 0)):
+        db.run(
+            lambda transaction: transaction.enqueue(b"queue", value, deliver_at=time.time() + delay, message_id=b"t")
+        )
+    lease = db.open_lease(b"engine", ttl=10, value=b"address")
+    db.open_session(b"owned", lease=lease)
+    db.revoke_lease(lease.id)
+
+
+def import_row(cluster, directory):
+    (directory / "row").write_text('{"key": "imported/row", "value": "value"}')
+    subprocess.run(cluster.build_command("import", "--prefix", "imported/", directory / "row"), check=True)
+
+
 def read_rows(db):
     with db.snapshot() as snapshot:
         return snapshot.version, {key.hex(): value.hex() for key, value in snapshot.get_range(b"", b"\xff")}
@@ -76,7 +111,11 @@ def read_rows(db):
 
 def write_data(binary, directory):
     arguments = ["--nodes", 1, "--base-port", find_base_port(), f"--table-arg=--marker-dir={directory}"]
-    with start_cluster(binary, directory / "cluster", arguments) as cluster, tillerkv.connect(cluster.addresses) as db:
+    with start_cluster(binary, directory / "cluster", arguments) as cluster, contextlib.ExitStack() as stack:
+        db = stack.enter_context(tillerkv.connect(cluster.addresses))
+        archiver = stack.enter_context(start_archiver(cluster, directory / "continuous"))
+        import_row(cluster, directory)
+        write_queue_and_lease(db)
 
         def get_indexes(name):
             return [table[name] for table in cluster.get_status()["tables"]]
@@ -92,6 +131,8 @@ def write_data(binary, directory):
         subprocess.run(cluster.build_command("backup", directory / "backup"), check=True)
         expected["version"], expected["rows"] = read_rows(db)
         (directory / "expected.json").write_text(json.dumps(expected))
+        archiver.terminate()
+        assert archiver.wait() == 0
         assert get_indexes("flushed_index") == flushed_indexes
         for table in cluster.tables:
             table.stop_process(signal.SIGKILL)
@@ -100,7 +141,7 @@ def write_data(binary, directory):
 def filter_member(member):
     """Omits the files that describe the processes and the machine."""
     path = pathlib.PurePath(member.name)
-    if path.name in ("processes.json", "LOG") or (path.suffix == ".log" and len(path.parts) == 2):
+    if path.name in ("processes.json", "LOG") or (path.suffix == ".log" and path.parent.name == "cluster"):
         return None
     member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
     return member
@@ -112,7 +153,7 @@ def main():
         directory = pathlib.Path(directory_name)
         write_data(binary.resolve(), directory)
         with tarfile.open(archive_path, "w:xz") as archive:
-            for name in ("cluster", "backup", "expected.json"):
+            for name in ("cluster", "backup", "continuous", "expected.json"):
                 archive.add(directory / name, name, filter=filter_member)
 
 

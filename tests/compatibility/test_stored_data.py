@@ -5,13 +5,16 @@ import json
 import pathlib
 import subprocess
 import tarfile
+import threading
 
 import pytest
 import tillerkv
-from local_cluster import start_cluster
+from archive_support import scan_backup, start_archiver, wait_for_version
+from local_cluster import start_cluster, wait_until
 from process_support import BINARY, find_base_port
 
 ARCHIVES = sorted(pathlib.Path(__file__).parent.glob("*.tar.xz"))
+ARCHIVES_WITH_QUEUES = [path for path in ARCHIVES if path.name[:7] not in ("05028c2", "7d41fee", "32570ad")]
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
@@ -75,6 +78,60 @@ def test_data_directory_opens_and_reopens(expected, tmp_path):
         check_rows(db, expected)
         for phase in expected["phases"]:
             check_outcomes(db, phase)
+
+
+def test_cluster_version_can_be_raised(expected, tmp_path):
+    base_port = find_base_port()
+    with open_cluster(tmp_path, base_port) as cluster:
+        assert cluster.wait_until_healthy()["cluster_version"] == 3
+        subprocess.run(cluster.build_command("upgrade"), check=True, timeout=120)
+        for table in cluster.tables:
+            table.stop_process()
+    with open_cluster(tmp_path, base_port) as cluster:
+        assert cluster.wait_until_healthy()["cluster_version"] == 4
+        check_cluster(cluster, expected)
+
+
+def consume_queue(cluster, queue):
+    """Returns the values of its messages."""
+    with tillerkv.connect(cluster.addresses) as db:
+        arguments = (queue, lambda transaction, message: transaction.append_row(b"from/" + queue + b":", message.value))
+        consumer = threading.Thread(target=db.consume, args=arguments)
+        consumer.start()
+        wait_until(lambda: not db.snapshot().get_range(queue + b"\0", queue + b"\1"), "an empty queue")
+        rows = db.snapshot().get_range(*tillerkv.get_prefix_range(b"from/" + queue + b":"))
+    consumer.join()
+    return [value for _, value in rows]
+
+
+@pytest.mark.parametrize("expected", ARCHIVES_WITH_QUEUES, indirect=True, ids=lambda path: path.name[:7])
+def test_queue_and_lease_rows_open(expected, tmp_path):
+    with open_cluster(tmp_path, find_base_port()) as cluster, tillerkv.connect(cluster.addresses) as db:
+        (lease,) = db.list_leases()
+        assert (lease.name, lease.value, lease.is_live) == (b"engine", b"address", False)
+        assert list(db.list_sessions(lease.id)) == [b"owned"]
+        assert consume_queue(cluster, b"queue") == [b"first", b"second", b"third"]
+        assert consume_queue(cluster, b"queue/dead") == [b"failed"]
+
+
+@pytest.mark.parametrize("expected", ARCHIVES_WITH_QUEUES, indirect=True, ids=lambda path: path.name[:7])
+def test_continuous_archive_restores_and_continues(expected, tmp_path):
+    target = tmp_path / "continuous"
+    (tmp_path / "target").mkdir()
+    with open_cluster(tmp_path / "target", find_base_port()) as cluster:
+        subprocess.run(cluster.build_command("restore", target), check=True, timeout=120)
+        check_cluster(cluster, expected, is_restored=True)
+    with open_cluster(tmp_path, find_base_port()) as cluster, tillerkv.connect(cluster.addresses) as db:
+        with start_archiver(cluster, target):
+            transaction = db.begin()
+            transaction.set(b"later", b"")
+            version = transaction.commit()
+            wait_for_version(target, version)
+    for selected_version, rows in (
+        (expected["flushed_version"], expected["flushed_rows"]),
+        (version, expected["rows"] | {b"later".hex(): ""}),
+    ):
+        assert {key.hex(): value.hex() for key, value in scan_backup(target, "--version", selected_version)} == rows
 
 
 def read_cluster_id(data_directory):

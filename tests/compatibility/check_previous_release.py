@@ -1,0 +1,65 @@
+"""The rolling upgrade from the real programs of the previous release, which `./test upgrade` builds."""
+
+import json
+import os
+import pathlib
+import signal
+import subprocess
+
+from archive_support import run_offline, scan_backup
+from local_cluster import start_cluster, wait_until
+from process_support import BINARY, TIMEOUT_SECONDS, find_base_port
+from test_rolling_upgrade import replace_binary, run_load
+
+PREVIOUS_BINARY = pathlib.Path(os.environ["TILLERKV_PREVIOUS_BINARY"])
+
+
+def test_previous_clients_work_through_rollback_and_upgrade(tmp_path):
+    """The load, the imports, the feed and the archive's writer run the previous release throughout."""
+    arguments = ["--tables", 4, "--base-port", find_base_port(), f"--table-arg=--marker-dir={tmp_path}"]
+    archive_path, feed_path, input_path = tmp_path / "archive", tmp_path / "feed", tmp_path / "rows"
+    rows = []
+
+    def run_command(*arguments):
+        return json.loads(subprocess.check_output(cluster.build_command(*arguments), timeout=TIMEOUT_SECONDS))
+
+    def write_rows():
+        prefix = f"check/{len(rows):02}/"
+        input_path.write_text(json.dumps({"key": prefix + "imported", "value": ""}))
+        run_command("import", "--prefix", prefix, input_path)
+        rows.extend(((prefix + name).encode(), b"") for name in ("imported", "set"))
+        version = run_command("set", prefix + "set", "")["version"]
+        selection = ["--prefix", "check/", "--version", version]
+        wait_until(lambda: run_offline("scan", "--backup", archive_path, *selection).returncode == 0, "the archiving")
+        assert scan_backup(archive_path, *selection) == rows
+        wait_until(lambda: feed_path.read_text().count("\n") == len(rows), "both changes in the feed")
+
+    with start_cluster(PREVIOUS_BINARY, tmp_path, arguments) as cluster, run_load(cluster):
+        cursor = run_command("set", "start", "")["version"]
+        feed_command = cluster.build_command("changes", "--prefix", "check/", "--after-version", cursor)
+        with feed_path.open("w") as feed_file:
+            feed = subprocess.Popen(feed_command, stdout=feed_file)
+        writer = subprocess.Popen(cluster.build_command("backup", archive_path, "--continuous"), stdout=subprocess.PIPE)
+        try:
+            assert b"ready" in writer.stdout.readline()
+            for servers, binary in (
+                (cluster.nodes, BINARY),
+                (cluster.tables, BINARY),
+                (cluster.nodes, PREVIOUS_BINARY),
+                (cluster.tables, PREVIOUS_BINARY),
+                (cluster.servers, BINARY),
+            ):
+                for half in (servers[:2], servers[2:]):
+                    replace_binary(cluster, half, binary)
+                    write_rows()
+            subprocess.run([BINARY, *cluster.build_command("upgrade")[1:]], check=True, timeout=TIMEOUT_SECONDS)
+            wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the new cluster version")
+            write_rows()
+            replace_binary(cluster, [cluster.get_leader()], BINARY)
+            write_rows()
+        finally:
+            for process in (feed, writer):
+                process.send_signal(signal.SIGKILL)
+                process.wait()
+    for table in cluster.tables:
+        assert "is_damaged=true" not in table.log_path.read_text()
