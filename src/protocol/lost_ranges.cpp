@@ -1,5 +1,6 @@
 #include "protocol/lost_ranges.h"
 
+#include "common/bytes.h"
 #include "protocol/import_jobs.h"
 
 namespace tillerkv {
@@ -18,6 +19,25 @@ std::vector<KeyRange> list_lost_ranges(const proto::Topology& topology) {
 Error make_lost_range_error(const KeyRange& range) {
   return format_error(ErrorCode::range_lost, "the rows in {} are lost: `drain --force` has given up all their replicas",
                       quote_range(range));
+}
+
+Result<void> check_refilled_ranges(const proto::Topology& topology, const proto::ReadRequest& request) {
+  const auto is_read = [&](const proto::KeyRange& range) {
+    for (ByteReader keys(request.keys()); !keys.is_at_end();) {
+      if (const std::string_view key = keys.read_string(); range.begin() <= key && key < range.end()) return true;
+    }
+    return std::ranges::any_of(request.ranges(), [&](const proto::RangeRequest& scan) {
+      return scan.begin() < range.end() && range.begin() < scan.end();
+    });
+  };
+  for (const proto::ImportJob& job : topology.imports()) {
+    if (request.version() == 0 || request.version() >= job.version()) continue;
+    const auto range = std::ranges::find_if(job.refilled_ranges(), is_read);
+    if (range == job.refilled_ranges().end()) continue;
+    return make_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the lost range {} was refilled",
+                      request.version(), job.version(), quote_range({range->begin(), range->end()}));
+  }
+  return {};
 }
 
 BlockedRangesPtr create_blocked_ranges(const proto::Topology& topology) {

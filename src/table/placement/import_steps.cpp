@@ -120,6 +120,9 @@ void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topolo
     proto::Shard& shard = *next.mutable_shards(index);
     if (shard.is_lost() && state == proto::ImportJob::PUBLISHED) {
       count_probe("lost_shard_refilled");
+      auto& ranges = *job.mutable_refilled_ranges();
+      if (ranges.empty() || ranges.rbegin()->end() != shard.begin()) ranges.Add()->set_begin(shard.begin());
+      ranges.rbegin()->set_end(std::string(get_shard_end(next, index)));
       shard.set_is_lost(false);
       *shard.mutable_replicas() = shard.refill_servers();
     }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "common/test_hooks.h"
 #include "import/part_importer.h"
 #include "protocol/lost_ranges.h"
@@ -181,14 +179,20 @@ TEST_F(LostRangeTest, ReadAfterRefillWaitsForShardMapOfItsVersion) {
   EXPECT_EQ(require_value(wait_for(std::move(value))), "restored");
 }
 
-TEST_F(LostRangeTest, ExpectedFailureSnapshotFromBeforeRefillReportsLostRange) {
+TEST_F(LostRangeTest, ReadsAndWatchesOfRefilledRangeFailAtEarlierVersion) {
+  const Snapshot intact_snapshot = require_value(wait_for(database_->snapshot()));
   kill_replicas(format_key(0));
   declare_replicas_lost();
-  const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+  const KeyRange range = list_lost_ranges(get_topology()).front();
+  const Snapshot lost_snapshot = require_value(wait_for(database_->snapshot()));
   refill_lost_range(get_leader(), format_key(0));
-  const auto value = wait_for(snapshot.get(format_key(0)));
-  ASSERT_FALSE(value);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result_name(value), "range_lost"), "timeout");
+  ASSERT_EQ(get_value(*database_, format_key(0)), "restored");
+  for (const Snapshot& snapshot : {intact_snapshot, lost_snapshot}) {
+    EXPECT_EQ(get_result_name(wait_for(snapshot.get(format_key(0)))), "transaction_too_old");
+    EXPECT_EQ(get_result_name(wait_for(snapshot.get_range("", "z"))), "transaction_too_old");
+    EXPECT_EQ(get_result_name(wait_for(snapshot.watch(format_key(0)))), "transaction_too_old");
+  }
+  EXPECT_TRUE(is_success(wait_for(lost_snapshot.get(range.end))));
 }
 
 TEST_F(LostRangeTest, ErasedServersRetireAndRestOfClusterDrainsAndTrimsAfterRefill) {

@@ -345,6 +345,10 @@ class ReadRouter::Implementation {
       if (!is_topology_current(read)) return schedule_retry(read, now);
       return fail_read(read, make_lost_range_error(get_shard_range(*directory_.get_topology(), index)));
     }
+    if (read.refusal) {
+      const Result<void> refill = check_refilled_ranges(*directory_.get_topology(), read.message.read_request());
+      if (!refill) return fail_read(read, refill.error());
+    }
     if (!read.awaited.empty()) {
       const ShardEndpoint* other = pool_.select_endpoint(read.group_index, read.tried, now);
       // Avoiding a replica whose alternative is as overloaded would only leave its capacity unused.
