@@ -9,6 +9,6 @@
 **Fix.** One loop reads the cluster's state and runs the next step. A missing or damaged file is retried too. Only a target without a manifest is final, and
 only before the cluster has begun to load it.
 
-**Tests.** `test_first_load_outlasts_outage_of_archive_and_second_follower`, `test_promotion_and_followers_wait_while_archive_is_unmounted`.
+**Tests.** `test_first_load_outlasts_second_follower_and_outage_of_archive`, `test_promotion_and_followers_wait_while_archive_is_unmounted`.
 
 **Cost.** None.

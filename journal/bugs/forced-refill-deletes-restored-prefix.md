@@ -6,8 +6,10 @@
 
 **Cause.** The log records an import as a `clear_range` with a flag. The refill counted it as missing, and then applied it.
 
-**Fix.** The refill skips an import. `ArchiveReader::read_commits` passes imports to a separate visitor, and fails at one if the caller has none.
+**Fix.** The refill repeats a prefix restore from the same backup, whose version the job's fingerprint reveals, and skips any other import as missing.
+`ArchiveReader::read_commits` passes imports to a separate visitor, and fails at one if the caller has none.
 
-**Tests.** `test_forced_restore_keeps_rows_below_unarchived_prefix_restore`, `LostPartitionsTest.ReadOfImportFailsWithoutItsVisitor`.
+**Tests.** `test_unarchived_prefix_restore_is_repeated_from_same_backup_or_skipped`, `MutationOverlayTest`,
+`LostPartitionsTest.ReadOfImportFailsWithoutItsVisitor`.
 
 **Cost.** None.

@@ -83,6 +83,17 @@ class Reader final : public ArchiveReader {
     return search_cursor(time_ms);
   }
 
+  Result<std::uint64_t> find_version_time(Version version) const override {
+    const std::vector<RestorableInterval> intervals = get_summary().partial_intervals;
+    const auto interval = std::ranges::lower_bound(intervals, version, {}, &RestorableInterval::max_version);
+    if (interval == intervals.end()) return make_interval_error(fmt::format("version {}", version), intervals);
+    return retry_after_removals<std::uint64_t>([&](Lock& lock) -> Result<std::uint64_t> {
+      const std::vector<BackupFilePtr> files = manifest_.list_log_files({version - 1, interval->max_version});
+      lock.unlock();
+      return files.empty() ? interval->max_time_ms : find_version_time_in_file(target_, *files.front(), version);
+    });
+  }
+
   Result<Version> find_batch_end(Version version) const override {
     return retry_after_removals<Version>([&](Lock& lock) -> Result<Version> {
       RETURN_IF_ERROR(check_is_restorable(version));

@@ -99,6 +99,8 @@ class ArchiveReader {
   virtual Result<Version> find_version_at_time(std::uint64_t time_ms) const = 0;
   // Returns the after_version for read_commits that yields the archived commits from `time_ms` on.
   virtual Result<Version> find_cursor_before_time(std::uint64_t time_ms) const = 0;
+  // Returns a Unix time at which the cluster had the restorable `version`: that of its commit, if it wrote a row.
+  virtual Result<std::uint64_t> find_version_time(Version version) const = 0;
   // Returns the newest version at or below the restorable `version` that is not inside a batch.
   virtual Result<Version> find_batch_end(Version version) const = 0;
 

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxPendingRequestCount = 8;
 constexpr Duration kPollInterval = 100ms;
 // An idle follower rewrites the cursor, which updates the leader's lag metric and detects the promotion.
 constexpr Duration kHeartbeatInterval = 500ms;
+constexpr Duration kLostRangeCheckInterval = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kReportInterval = 10s;
 
@@ -46,13 +47,22 @@ class Follower {
         known_version_(position.read_version),
         cursor_(position.cursor),
         condition_(create_condition(position)),
-        sessions_(position.cursor.max_session_end()) {}
+        sessions_(position.cursor.max_session_end()),
+        lost_ranges_(position.lost_ranges),
+        is_cursor_lost_(position.has_lost_system_rows()) {}
 
-  // Succeeds after an import.
+  // Succeeds after an import, and when the standby cluster has lost a range.
   Result<void> replay_archive() {
-    while (true) {
+    for (Instant check_time = std::chrono::steady_clock::now() + kLostRangeCheckInterval;;) {
       const Result<ArchiveSummary> summary = archive_.refresh_summary();
       RETURN_IF_ERROR(summary);
+      if (!lost_ranges_.empty()) return refill_lost_range(*summary);
+      if (const Instant now = std::chrono::steady_clock::now(); now >= check_time) {
+        check_time = now + kLostRangeCheckInterval;
+        const Result<proto::ImportReply> imports = query_imports(client_).wait();
+        RETURN_IF_ERROR(imports);
+        if (!imports->lost_ranges().empty()) return wait_for_replies(0);
+      }
       cursor_.set_report_version(known_version_);
       cursor_.set_archived_version(std::max(cursor_.archived_version(), summary->log_intervals.back().last_version));
       const std::vector<RestorableInterval>& intervals = summary->intervals;
@@ -145,6 +155,20 @@ class Follower {
     return {};
   }
 
+  // The standby cluster has lost the range, and has discarded the mutations that were replayed into it since.
+  Result<void> refill_lost_range(const ArchiveSummary& summary) {
+    const KeyRange& range = lost_ranges_.front();
+    options_.report_progress(fmt::format("the standby cluster has lost the range {}", quote_range(range)));
+    if (!is_cursor_lost_ && list_intact_partitions(archive_, range, cursor_.version())) {
+      return import_range(range, cursor_.version());
+    }
+    if (summary.intervals.empty() || summary.intervals.back().max_version < cursor_.version()) {
+      return make_error(ErrorCode::unavailable, "the archive cannot restore version {} or a later one",
+                        cursor_.version());
+    }
+    return reload_all_rows(summary.intervals.back());
+  }
+
   // The cluster keeps its rows, and can be promoted, until the import replaces them in one commit.
   Result<void> reload_all_rows(const RestorableInterval& interval) {
     Result<proto::ImportReply> imports = query_imports(client_, get_standby_job_name()).wait();
@@ -152,14 +176,14 @@ class Follower {
     const proto::ImportJob& job = imports->job();
     const Version begun_version = is_job_active(job) && !job.parts().empty() ? job.parts(0).fingerprint() : 0;
     const bool is_resumed = begun_version >= interval.min_version && get_job_range(job) == get_whole_key_space();
-    options_.report_progress(
-        fmt::format("the archive cannot restore version {}, so all rows are loaded again", cursor_.version() + 1));
-    return import_range(get_whole_key_space(), is_resumed ? begun_version : interval.max_version);
+    const Version version = is_resumed ? begun_version : interval.max_version;
+    options_.report_progress(fmt::format("the replay cannot continue, so all rows of version {} are loaded", version));
+    return import_range(get_whole_key_space(), version);
   }
 
   Result<void> import_range(const KeyRange& range, Version version) {
     // The new job hides the previous one, whose publication may be the only record of the cursor.
-    RETURN_IF_ERROR(send_mutations(0));
+    if (!is_cursor_lost_) RETURN_IF_ERROR(send_mutations(0));
     // The standby cluster may hold the only copy of a range that the archive's cluster has lost, so it waits for the
     // refill.
     const Result<std::vector<ArchivePartition>> partitions = list_intact_partitions(archive_, range, version);
@@ -194,6 +218,8 @@ class Follower {
   std::string mutations_;
   std::optional<KeyRange> imported_range_;
   SessionEndTracker sessions_;
+  std::vector<KeyRange> lost_ranges_;
+  bool is_cursor_lost_;
   std::deque<Future<proto::CommitReply>> replies_;
   Instant send_time_;
   Instant report_time_ = std::chrono::steady_clock::now();
@@ -252,7 +278,7 @@ class FollowerSteps {
       return make_error(ErrorCode::invalid_argument, "--follow needs a continuous archive, and {} is a one-time backup",
                         follow_.location);
     }
-    if (!position.state.is_complete) return load_rows();
+    if (!position.state.is_complete) return load_rows(position.state);
     if (position.state.backup_id != summary.backup_id) {
       return make_error(ErrorCode::invalid_argument, "the cluster follows backup {:016x}, not backup {:016x}",
                         position.state.backup_id, summary.backup_id);
@@ -260,14 +286,18 @@ class FollowerSteps {
     return Follower(database_, *archive_, options_, position).replay_archive();
   }
 
-  Result<void> load_rows() {
+  Result<void> load_rows(const RestoreState& state) {
     const Result<ArchiveSummary> summary = archive_->refresh_summary();
     RETURN_IF_ERROR(summary);
-    if (summary->intervals.empty()) {
-      return make_error(ErrorCode::unavailable, "the archive's first copy of the rows is incomplete");
-    }
     const Result<RestoreResult> result =
-        restore_cluster(database_, *archive_, {.part = follow_.part, .is_standby = true}, options_);
+        summary->intervals.empty()
+            ? make_error(ErrorCode::unavailable, "the archive's first copy of the rows is incomplete")
+            : restore_cluster(database_, *archive_, {.part = follow_.part, .is_standby = true}, options_);
+    // Otherwise the cluster would report every row as absent while the follower waits.
+    if (!result && !is_permanent(result.error().code) && state.backup_id == 0) {
+      Result<void> reservation = reserve_cluster(database_, summary->backup_id, options_.request_timeout);
+      if (!reservation && is_permanent(reservation.error().code)) return reservation;
+    }
     RETURN_IF_ERROR(result);
     follow_.report_load(*archive_, *result);
     has_staged_part_ = result->version == 0;

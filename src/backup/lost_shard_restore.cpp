@@ -4,6 +4,7 @@
 
 #include "backup/later_commits.h"
 #include "backup/mutation_overlay.h"
+#include "backup/prefix_restore.h"
 #include "client/feed/log_page.h"
 
 namespace tillerkv {
@@ -27,18 +28,31 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
   std::vector<LogInterval>& missing_versions = plan.restored.missing_versions;
   const auto add_mutations = [&](std::string_view mutations) {
     visit_mutations(mutations, std::bind_front(&MutationOverlay::add_mutation, &plan.overlay));
-    return Result<void>();
   };
-  // The log lacks the rows of an import, so the range keeps those that preceded it.
-  const auto skip_import = [&](Version version) {
-    missing_versions.push_back({version - 1, version});
-    return Result<void>();
+  // The log lacks the rows of an import. Unless the archive has them, the range keeps those that preceded it.
+  const auto add_import = [&](Version version, const proto::ImportJob& job) {
+    const std::optional<Version> source_version =
+        job.version() == version ? find_restored_version(job, archive) : std::nullopt;
+    if (source_version) {
+      plan.overlay.replace_range(get_job_range(job), create_range_reader(archive, *source_version));
+    } else {
+      missing_versions.push_back({version - 1, version});
+    }
+  };
+  const auto add_archived_import = [&](const ArchivedCommit& commit) -> Result<void> {
+    const Result<proto::ImportReply> imports = query_imports(client, std::string(commit.annotation)).wait();
+    RETURN_IF_ERROR(imports);
+    add_import(commit.version, imports->job());
+    return {};
   };
   const auto read_archive = [&](const LogInterval& versions) {
     return archive.read_commits(
         range, versions.after_version, versions.last_version, OutsideMutations::none,
-        [&](const ArchivedCommit& commit) { return add_mutations(commit.mutations); },
-        [&](const ArchivedCommit& commit) { return skip_import(commit.version); });
+        [&](const ArchivedCommit& commit) {
+          add_mutations(commit.mutations);
+          return Result<void>();
+        },
+        add_archived_import);
   };
   const auto read_live_log = [&](const LogInterval& versions) -> Result<Version> {
     Result<client::LogPage> page =
@@ -47,7 +61,8 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
     for (const LogRecordPtr& record : page->records) {
       record->visit_entries([&](Version version, std::string_view mutations) {
         if (version <= versions.after_version) return;
-        std::ignore = record->find_publication() != nullptr ? skip_import(version) : add_mutations(mutations);
+        const proto::ImportJob* job = record->find_publication();
+        job != nullptr ? add_import(version, *job) : add_mutations(mutations);
       });
     }
     return page->version;
@@ -82,14 +97,7 @@ Result<HistoryRelation> check_backup_history(const client::RawClient& client, co
 
 Result<void> plan_range(const client::RawClient& client, const ArchiveReader& archive, bool allows_gaps,
                         const TransferOptions& options, RangePlan& plan) {
-  const Result<std::optional<Version>> intact_version = find_intact_version(archive, plan.restored.range);
-  RETURN_IF_ERROR(intact_version);
-  const std::optional<Version>& backup_version = *intact_version;
-  if (!backup_version) {
-    return make_error(ErrorCode::invalid_argument, "no restorable version of backup {:016x} holds the lost range {}",
-                      archive.get_summary().backup_id, quote_range(plan.restored.range));
-  }
-  plan.restored.result.backup_version = *backup_version;
+  const Version backup_version = plan.restored.result.backup_version;
   const Result<Version> live_version = client.confirm_version().wait();
   RETURN_IF_ERROR(live_version);
   const Result<HistoryRelation> relation = check_backup_history(client, archive.get_summary());
@@ -97,10 +105,10 @@ Result<void> plan_range(const client::RawClient& client, const ArchiveReader& ar
   if (*relation == HistoryRelation::own) {
     RETURN_IF_ERROR(read_later_mutations(client, archive, *live_version, plan));
   } else {
-    plan.restored.missing_versions = {{*backup_version, *live_version}};
+    plan.restored.missing_versions = {{backup_version, *live_version}};
   }
   RETURN_IF_ERROR(check_missing_versions(plan.restored, allows_gaps));
-  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(plan.restored.range, *backup_version);
+  Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(plan.restored.range, backup_version);
   RETURN_IF_ERROR(partitions);
   Result<RowLayout> layout = scan_partitions(plan.create_reader(archive), *partitions, options);
   RETURN_IF_ERROR(layout);
@@ -150,9 +158,18 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
   RETURN_IF_ERROR(imports);
   RETURN_IF_ERROR(check_backup_history(client, archive.get_summary()));
   std::vector<RangePlan> plans;
+  std::vector<KeyRange> lacked_ranges;
   for (const proto::KeyRange& range : imports->lost_ranges()) {
-    plans.push_back({.restored = {.range = {range.begin(), range.end()}}});
-    RETURN_IF_ERROR(plan_range(client, archive, allows_gaps, options, plans.back()));
+    const Result<std::vector<IntactRange>> parts = divide_by_intact_version(archive, {range.begin(), range.end()});
+    RETURN_IF_ERROR(parts);
+    for (const IntactRange& part : *parts) {
+      if (!part.version) {
+        lacked_ranges.push_back(part.range);
+        continue;
+      }
+      plans.push_back({.restored = {.range = part.range, .result = {.backup_version = *part.version}}});
+      RETURN_IF_ERROR(plan_range(client, archive, allows_gaps, options, plans.back()));
+    }
   }
   std::vector<RestoredRange> restored_ranges;
   for (const RangePlan& plan : plans) {
@@ -160,7 +177,12 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
     RETURN_IF_ERROR(version);
     restored_ranges.emplace_back(plan.restored).result.version = *version;
   }
-  return restored_ranges;
+  if (lacked_ranges.empty()) return restored_ranges;
+  return make_error(ErrorCode::range_lost,
+                    "no restorable version of backup {:016x} holds {} lost range(s), the first of which is {}; {} "
+                    "other range(s) were restored",
+                    archive.get_summary().backup_id, lacked_ranges.size(), quote_range(lacked_ranges.front()),
+                    restored_ranges.size());
 }
 
 }  // namespace tillerkv

@@ -15,7 +15,8 @@ struct RestoredRange {
 std::string get_lost_shard_job_name();
 
 // Imports each lost range as it was when it was lost. Unless `allows_gaps`, it changes nothing if versions are missing
-// for any range. Missing versions of system rows always fail.
+// for any range. Missing versions of system rows always fail. It fails with range_lost after the other imports if the
+// backup lacks a range.
 Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const ArchiveReader& archive,
                                                        bool allows_gaps, const TransferOptions& options);
 

@@ -34,6 +34,28 @@ void MutationOverlay::add_mutation(const Mutation& mutation) {
   cleared_ranges_.emplace(std::move(range.end), std::move(range.begin));
 }
 
+void MutationOverlay::replace_range(const KeyRange& range, RangeReader read_range) {
+  // This merges the cleared ranges that overlap `range` into one, whose rest then stays cleared.
+  add_mutation({MutationType::clear_range, range.begin, range.end});
+  const auto cleared = cleared_ranges_.extract(cleared_ranges_.upper_bound(range.begin));
+  if (cleared.mapped() < range.begin) cleared_ranges_.emplace(range.begin, cleared.mapped());
+  if (range.end < cleared.key()) cleared_ranges_.emplace(cleared.key(), range.end);
+  bases_.push_back({range, std::move(read_range)});
+}
+
+Result<void> MutationOverlay::read_base_rows(const RangeReader& read_base, std::size_t base_count,
+                                             const KeyRange& range, const ArchiveReader::RowVisitor& visit_row) const {
+  if (range.begin >= range.end) return {};
+  const auto is_disjoint = [&](const KeyRange& other) { return other.end <= range.begin || range.end <= other.begin; };
+  while (base_count > 0 && is_disjoint(bases_[base_count - 1].range)) --base_count;
+  if (base_count == 0) return read_base(range, visit_row);
+  const Base& base = bases_[base_count - 1];
+  RETURN_IF_ERROR(read_base_rows(read_base, base_count - 1, {range.begin, base.range.begin}, visit_row));
+  RETURN_IF_ERROR(
+      base.read_range({std::max(range.begin, base.range.begin), std::min(range.end, base.range.end)}, visit_row));
+  return read_base_rows(read_base, base_count - 1, {base.range.end, range.end}, visit_row);
+}
+
 bool MutationOverlay::is_cleared(std::string_view key) const {
   const auto range = cleared_ranges_.upper_bound(key);
   return range != cleared_ranges_.end() && range->second <= key;
@@ -48,12 +70,13 @@ Result<void> MutationOverlay::read_rows(const RangeReader& read_base, const KeyR
     }
     return {};
   };
-  RETURN_IF_ERROR(read_base(range, [&](std::string_view key, std::string_view value) -> Result<void> {
-    if (is_cleared(key)) return {};
-    RETURN_IF_ERROR(visit_new_rows_below(key));
-    if (next == key_mutations_.end() || next->first != key) return visit_row(key, value);
-    return visit_mutated_row(key, value, (next++)->second, visit_row);
-  }));
+  RETURN_IF_ERROR(read_base_rows(read_base, bases_.size(), range,
+                                 [&](std::string_view key, std::string_view value) -> Result<void> {
+                                   if (is_cleared(key)) return {};
+                                   RETURN_IF_ERROR(visit_new_rows_below(key));
+                                   if (next == key_mutations_.end() || next->first != key) return visit_row(key, value);
+                                   return visit_mutated_row(key, value, (next++)->second, visit_row);
+                                 }));
   return visit_new_rows_below(range.end);
 }
 

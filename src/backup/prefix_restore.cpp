@@ -6,6 +6,7 @@
 #include "client/raw_client.h"
 #include "common/bytes.h"
 #include "common/keys.h"
+#include "import/version_advance.h"
 #include "tillerkv/limits.h"
 
 namespace tillerkv {
@@ -129,19 +130,6 @@ Result<Version> confirm_equal_rows(const Database& database, const PrefixRestore
                     quote_key(plan.range.begin));
 }
 
-// Restored keys and values can contain versions of the backup's cluster, which this one must not assign again.
-Result<void> advance_version(const client::RawClient& client, std::uint64_t backup_id, Version backup_version) {
-  const Result<Version> version = client.confirm_version().wait();
-  RETURN_IF_ERROR(version);
-  // The cluster's own backups may be above the limit of the request.
-  if (*version >= backup_version) return {};
-  RETURN_IF_ERROR(
-      client
-          .send_commit(create_restore_request(proto::AdminRequest::Restore::ADVANCE_VERSION, backup_id, backup_version))
-          .wait());
-  return {};
-}
-
 }  // namespace
 
 Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const KeyRange& range,
@@ -175,11 +163,21 @@ Result<void> check_crossing_commits(const PrefixRestorePlan& plan) {
                     quote_key(plan.range.begin), cause);
 }
 
+std::optional<Version> find_restored_version(const proto::ImportJob& job, const ArchiveReader& archive) {
+  const KeyRange range = get_job_range(job);
+  if (!job.replaces_rows() || job.name() != derive_job_name("restore", range) || job.parts_size() != 1) {
+    return std::nullopt;
+  }
+  // Backup IDs are random, so the fingerprint of another backup gives no version of this one.
+  const Version version = job.parts(0).fingerprint() ^ archive.get_summary().backup_id;
+  return list_intact_partitions(archive, range, version) ? std::optional(version) : std::nullopt;
+}
+
 Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan& plan, const ArchiveReader& archive,
                                      bool is_forced, const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
   const std::uint64_t backup_id = archive.get_summary().backup_id;
-  RETURN_IF_ERROR(advance_version(client, backup_id, plan.backup_version));
+  RETURN_IF_ERROR(advance_version(client, plan.backup_version));
   const KeyRange& range = plan.range;
   const auto check_reservation = [&] -> Result<void> {
     RETURN_IF_ERROR(find_crossing_commits(client, archive, range, plan.crossing_commits));

@@ -40,6 +40,9 @@ Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const Ke
 // Fails if the plan changes rows, and may undo a part of a commit.
 Result<void> check_crossing_commits(const PrefixRestorePlan& plan);
 
+// Returns the version of `archive` whose rows the published `job` imported, if it was a prefix restore from `archive`.
+std::optional<Version> find_restored_version(const proto::ImportJob& job, const ArchiveReader& archive);
+
 // Moves the cluster's version above the backup's, then replaces the rows in one commit. It first extends
 // plan.crossing_commits through the reservation of the prefix, and repeats check_crossing_commits unless `is_forced`.
 // A plan without changes fails with `conflict` if the rows differ by now.

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "archive/history.h"
 #include "archive/manifest.h"
 #include "backup/system_rows.h"
 #include "protocol/restore_state.h"
@@ -151,13 +152,22 @@ Result<RestoreState> read_restore_state(const client::RawClient& client) {
   return decode_restore_state(reply->restore_state());
 }
 
+Result<void> reserve_cluster(const Database& database, std::uint64_t backup_id, Duration timeout) {
+  // This is refused if a restore has just begun.
+  const Result<ClusterHistory> history = confirm_history({database, std::min(timeout, kEmptinessReadTimeout)}).wait();
+  RETURN_IF_ERROR(history);
+  // A leader of release 0.3.0 would accept no other version afterwards.
+  if (history->description.epoch() != 0) RETURN_IF_ERROR(begin_restore(database, backup_id, 0, timeout));
+  return {};
+}
+
 Result<RestoreResult> restore_cluster(const Database& database, const ArchiveReader& archive,
                                       const ClusterRestoreOptions& restore, const TransferOptions& options) {
   const auto select_version = [&] -> Result<Version> {
     if (restore.version) return archive.find_batch_end(*restore.version);
     Result<RestoreState> state = read_restore_state({database, options.request_timeout});
     RETURN_IF_ERROR(state);
-    if (!state->is_in_progress() || state->backup_id != archive.get_summary().backup_id) {
+    if (!state->is_in_progress() || state->backup_id != archive.get_summary().backup_id || state->backup_version == 0) {
       return find_newest_version(archive.get_summary(), /*allows_partial=*/!restore.is_standby);
     }
     RETURN_IF_ERROR(archive.refresh_summary());

@@ -30,6 +30,9 @@ proto::CommitRequest create_restore_request(proto::AdminRequest::Restore::Step s
 // Needs the admin role.
 Result<RestoreState> read_restore_state(const client::RawClient& client);
 
+// Makes an empty cluster refuse reads and commits until some restore has completed. Needs the admin role.
+Result<void> reserve_cluster(const Database& database, std::uint64_t backup_id, Duration timeout);
+
 // Loads the backup into a cluster that is empty, or holds an incomplete restore of the same backup. It checks the rows
 // before it writes anything. The cluster refuses reads and commits from before the first row until after the last.
 // Needs the admin role.

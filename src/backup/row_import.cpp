@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <ranges>
+#include <set>
 
 #include "common/bytes.h"
 #include "protocol/rows.h"
@@ -155,6 +156,34 @@ Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive,
     }
   }
   return std::nullopt;
+}
+
+Result<std::vector<IntactRange>> divide_by_intact_version(const ArchiveReader& archive, const KeyRange& range) {
+  std::set<std::string> bounds{range.begin, range.end};
+  const ArchiveSummary summary = archive.get_summary();
+  for (const RestorableInterval& interval : summary.intervals) {
+    for (Version end_version = interval.max_version + 1; end_version > interval.min_version;) {
+      const Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, --end_version);
+      RETURN_IF_ERROR(partitions);
+      // Continues with the newest version that may hold one of the lost partitions.
+      Version next_end_version = 0;
+      for (const ArchivePartition& partition : *partitions) {
+        if (!partition.is_lost) continue;
+        bounds.insert({partition.range.begin, partition.range.end});
+        next_end_version = std::max(next_end_version, partition.lost_version);
+      }
+      end_version = std::min(end_version, next_end_version);
+    }
+  }
+  std::vector<IntactRange> parts;
+  for (auto end = std::next(bounds.begin()); end != bounds.end(); ++end) {
+    const KeyRange part{*std::prev(end), *end};
+    const Result<std::optional<Version>> version = find_intact_version(archive, part);
+    RETURN_IF_ERROR(version);
+    if (parts.empty() || parts.back().version != *version) parts.push_back({part, *version});
+    parts.back().range.end = part.end;
+  }
+  return parts;
 }
 
 Result<std::vector<ArchivePartition>> list_intact_partitions(const ArchiveReader& archive, const KeyRange& range,

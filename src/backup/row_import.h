@@ -60,6 +60,14 @@ std::vector<KeyRange> list_lost_partitions(std::span<const ArchivePartition> par
 // Returns the newest restorable version at which the archive lacks no part of `range`, if there is one.
 Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive, const KeyRange& range);
 
+struct IntactRange {
+  KeyRange range;
+  std::optional<Version> version;  // The newest at which the archive holds `range`, if there is one.
+};
+
+// Divides `range` into ascending parts, each with its own result of find_intact_version.
+Result<std::vector<IntactRange>> divide_by_intact_version(const ArchiveReader& archive, const KeyRange& range);
+
 // Returns the partitions of `range` at `version`. Fails with range_lost if one is lost, and names an intact version.
 Result<std::vector<ArchivePartition>> list_intact_partitions(const ArchiveReader& archive, const KeyRange& range,
                                                              Version version);

@@ -12,28 +12,36 @@ using Restore = proto::AdminRequest::Restore;
 
 constexpr Duration kPollInterval = 500ms;
 
-// Waits until the cursor reaches an end of the archive that a follower has read after `start` was committed.
-Result<void> wait_for_follower(const client::RawClient& client, const StandbyPosition& start,
-                               const TransferOptions& options) {
+// Returns why the standby cluster is not known to hold the archive through `archived_version`, or nothing.
+std::string describe_lag(const StandbyPosition& position, std::optional<Version> archived_version) {
+  if (!position.lost_ranges.empty()) {
+    return fmt::format("the standby cluster has lost the range {}", quote_range(position.lost_ranges.front()));
+  }
+  const Version version = position.cursor.version();
+  if (archived_version && version >= *archived_version) return "";
+  return fmt::format("the standby cluster is at version {}, and {}", version,
+                     archived_version ? fmt::format("the archive at {} or later", *archived_version)
+                                      : "no follower has reported the end of the archive since this command began");
+}
+
+// Waits until the cursor reaches an end of the archive that a follower has read after `start_version` was committed.
+Result<StandbyPosition> wait_for_follower(const client::RawClient& client, Version start_version,
+                                          const TransferOptions& options) {
   const Instant deadline = std::chrono::steady_clock::now() + options.request_timeout;
   std::optional<Version> archived_version;
   while (true) {
     std::this_thread::sleep_for(kPollInterval);
-    const Result<StandbyPosition> position = read_standby_position(client);
+    Result<StandbyPosition> position = read_standby_position(client);
     RETURN_IF_ERROR(position);
-    const proto::StandbyCursor& cursor = position->cursor;
-    if (!archived_version && cursor.report_version() >= start.read_version) {
-      archived_version = cursor.archived_version();
+    if (!archived_version && position->cursor.report_version() >= start_version) {
+      archived_version = position->cursor.archived_version();
     }
-    if (!position->state.is_standby || (archived_version && cursor.version() >= *archived_version)) return {};
-    const std::string lag =
-        fmt::format("the standby cluster is at version {}, and {}", cursor.version(),
-                    archived_version ? fmt::format("the archive at {} or later", *archived_version)
-                                     : "no follower has reported the end of the archive since this command began");
+    const std::string lag = describe_lag(*position, archived_version);
+    if (!position->state.is_standby || lag.empty()) return position;
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(ErrorCode::timeout,
-                        "{}. It was not promoted: let `restore --follow` catch up, or add --force to give up the "
-                        "later commits",
+                        "{}. It was not promoted: let `restore --follow` catch up, or add --force to give up what it "
+                        "lacks",
                         lag);
     }
     options.report_progress("waiting for the follower, which --force skips: " + lag);
@@ -51,6 +59,12 @@ Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
                            .read_version = reply->known_point().version()};
   if (!position.state.is_complete) return position;
 
+  Result<proto::ImportReply> imports = query_imports(client, get_standby_job_name()).wait();
+  RETURN_IF_ERROR(imports);
+  for (const proto::KeyRange& range : imports->lost_ranges())
+    position.lost_ranges.push_back({range.begin(), range.end()});
+  if (position.state.is_standby && position.has_lost_system_rows()) return position;
+
   const KeyRange row_range{std::string(kStandbyCursorKey), get_successor_key(kStandbyCursorKey)};
   Result<proto::RangeReply> page = client.read_page(position.read_version, row_range).wait();
   RETURN_IF_ERROR(page);
@@ -61,8 +75,6 @@ Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
     return make_error(ErrorCode::corruption, "the row {} is no StandbyCursor", quote_key(kStandbyCursorKey));
   }
 
-  Result<proto::ImportReply> imports = query_imports(client, get_standby_job_name()).wait();
-  RETURN_IF_ERROR(imports);
   if (const proto::ImportJob& job = imports->job(); job.state() == proto::ImportJob::PUBLISHED) {
     position.cursor.set_version(std::max(position.cursor.version(), job.parts(0).fingerprint()));
   }
@@ -77,7 +89,13 @@ Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_f
     return make_error(ErrorCode::invalid_argument, "the cluster is not a standby cluster{}",
                       position->state.is_in_progress() ? ": " + position->state.make_refusal().message : "");
   }
-  if (position->state.is_standby && !is_forced) RETURN_IF_ERROR(wait_for_follower(client, *position, options));
+  if (position->state.is_standby && !is_forced) position = wait_for_follower(client, position->read_version, options);
+  RETURN_IF_ERROR(position);
+  if (position->state.is_standby && position->has_lost_system_rows()) {
+    return make_error(ErrorCode::range_lost,
+                      "the standby cluster has lost its outcomes and sessions. It was not promoted: let "
+                      "`restore --follow` load them again");
+  }
   proto::CommitRequest request = create_restore_request(Restore::PROMOTE);
   request.mutable_admin()->mutable_restore()->set_session_sequence_floor(
       SessionEndTracker(position->cursor.max_session_end()).draw_sequence_floor());

@@ -7,8 +7,11 @@ namespace tillerkv {
 
 struct StandbyPosition {
   RestoreState state;
-  proto::StandbyCursor cursor;  // Requires state.is_complete.
-  Version read_version = 0;     // As in proto::CursorCondition.
+  proto::StandbyCursor cursor;        // Requires state.is_complete.
+  Version read_version = 0;           // As in proto::CursorCondition.
+  std::vector<KeyRange> lost_ranges;  // Of the cluster itself. If they include system rows, `cursor` is empty.
+
+  bool has_lost_system_rows() const { return !lost_ranges.empty() && lost_ranges.back().end > kSystemKeyBegin; }
 };
 
 // The name of each import by a follower. Its fingerprint is the archive's version, to which its publication moves the
@@ -17,8 +20,8 @@ std::string get_standby_job_name();
 
 Result<StandbyPosition> read_standby_position(const client::RawClient& client);
 
-// Waits for the follower to catch up unless `is_forced`, fences it, and lets the cluster serve clients. Returns the
-// final cursor. Repeating it changes nothing.
+// Waits for the follower to catch up and to refill lost ranges unless `is_forced`, fences it, and lets the cluster
+// serve clients. Returns the final cursor. Repeating it changes nothing.
 Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_forced, const TransferOptions& options);
 
 }  // namespace tillerkv

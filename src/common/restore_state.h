@@ -17,7 +17,7 @@ inline constexpr std::uint64_t kMaxSkippedCount = std::uint64_t{1} << 46;
 // The progress of `tillerkv restore` into an empty cluster.
 struct RestoreState {
   std::uint64_t backup_id = 0;  // 0: no restore has begun.
-  Version backup_version = 0;
+  Version backup_version = 0;   // 0 while a follower waits for an intact version. Any restore may then begin.
   bool is_complete = false;
   Version first_version = 0;                 // Once complete: earlier versions are partial, or were a standby's.
   std::uint64_t session_sequence_floor = 0;  // Once complete: new sessions start above this sequence.

@@ -8,9 +8,10 @@ from test_zones import FAST_MOVES, load_rows, run_successfully
 MAX_SETUP_COUNT = 4
 
 
-def kill_servers(cluster, names):
-    """Moves the log away from the table servers, and kills them."""
-    roles = {table["name"]: table["log_role"] for table in cluster.wait_until_healthy()["tables"]}
+def kill_servers(cluster, names, dead_names=()):
+    """Moves the log away from the table servers, and kills them. `dead_names` were killed earlier."""
+    status = cluster.wait_for_leader() if dead_names else cluster.wait_until_healthy()
+    roles = {table["name"]: table["log_role"] for table in status["tables"] if table["name"] not in dead_names}
     spare_names = [name for name, role in roles.items() if role == "none" and name not in names]
     for name in names:
         if roles[name] == "member":
@@ -35,13 +36,13 @@ def is_first_dead_range(shards, names, begin, end):
     return dead_shards[0]["begin"] == begin and all(shard in dead_shards for shard in range_shards)
 
 
-def kill_user_shard(start_cluster, directory, prepare_key=lambda cluster, key: None):
+def kill_user_shard(start_cluster, directory, prepare_key=lambda cluster, key: None, table_count=6):
     """Loads and backs up a cluster, calls `prepare_key` with the first key of a shard, and kills that shard's replicas.
 
     The leader may move the shard at any time before the kill. The set-up then starts again with a new cluster.
     """
     for index in range(MAX_SETUP_COUNT):
-        cluster, backup = start_cluster("--tables", 6, *FAST_MOVES), directory / f"backup-{index}"
+        cluster, backup = start_cluster("--tables", table_count, *FAST_MOVES), directory / f"backup-{index}"
         rows = load_rows(cluster)
         run_successfully(cluster, "backup", backup)
         shard = find_user_shard(run_successfully(cluster, "shards"))

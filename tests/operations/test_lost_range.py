@@ -41,6 +41,7 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
 
     standby, archive = start_cluster(), tmp_path / "archive"
     with start_archiver(cluster, archive), follow_until_report(standby, archive, "waits for the refill"):
+        assert "is incomplete" in require_failure(standby, "get", lost_key.decode(), "--allow-stale", "--timeout", 3)
         run_successfully(cluster, "restore", setup.backup, "--prefix", "row/", "--yes", "--force")
         for lost in run_successfully(cluster, "restore", setup.backup, "--lost-shards", "--force")[0]["ranges"]:
             assert lost["rows"] == 0

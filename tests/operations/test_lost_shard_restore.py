@@ -1,13 +1,17 @@
 """`tillerkv restore --lost-shards`."""
 
+import signal
+
 import pytest
 import tillerkv
 from archive_support import start_archiver, wait_for_version
-from lost_shard_support import kill_servers, kill_user_shard
+from local_cluster import wait_until
+from lost_shard_support import find_user_shard, kill_servers, kill_user_shard
 from restore_support import SHORT_LOG, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success
-from test_import import write_file
-from test_zones import run_successfully
+from test_import import generate_rows, write_file
+from test_standby_cluster import start_follower, wait_until_replayed
+from test_zones import FAST_MOVES, run_successfully
 
 
 def declare_disks_lost(cluster, names):
@@ -72,15 +76,62 @@ def test_unarchived_import_is_named_and_needs_force(start_cluster, tmp_path):
     assert dict(read_rows(cluster)) == rows | {key: b"later"}
 
 
-def test_forced_restore_keeps_rows_below_unarchived_prefix_restore(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_same_backup", [False, True])
+def test_unarchived_prefix_restore_is_repeated_from_same_backup_or_skipped(start_cluster, tmp_path, is_same_backup):
     def roll_back_row(cluster, key):
         backup = tmp_path / f"rollback-{cluster.directory.name}"
         require_success(cluster, "set", key.decode(), "restored")
         require_success(cluster, "backup", backup)
         require_success(cluster, "set", key.decode(), "undone")
         require_success(cluster, "restore", backup, "--prefix", key.decode(), "--yes")
+        require_success(cluster, "set", key.decode() + "/later", "kept")
+        return backup
 
     setup = kill_user_shard(start_cluster, tmp_path, roll_back_row)
     declare_disks_lost(setup.cluster, setup.shard["replicas"])
-    require_success(setup.cluster, "restore", setup.backup, "--lost-shards", "--force")
-    assert dict(read_rows(setup.cluster)) == setup.rows | {setup.key: b"undone"}
+    if is_same_backup:
+        require_success(setup.cluster, "restore", setup.result, "--lost-shards")
+    else:
+        require_success(setup.cluster, "restore", setup.backup, "--lost-shards", "--force")
+    later_rows = {setup.key: b"restored" if is_same_backup else b"undone", setup.key + b"/later": b"kept"}
+    assert dict(read_rows(setup.cluster)) == setup.rows | later_rows
+
+
+def test_range_that_backup_lacks_does_not_block_other_lost_ranges(start_cluster, tmp_path):
+    setup = kill_user_shard(start_cluster, tmp_path, table_count=9)
+    cluster, backup, dead_names = setup.cluster, tmp_path / "partial", set(setup.shard["replicas"])
+    declare_disks_lost(cluster, dead_names)
+
+    def have_moves_ended():
+        shards = run_successfully(cluster, "shards")
+        return not any(shard["incoming"] or dead_names & set(shard["replicas"]) for shard in shards)
+
+    wait_until(have_moves_ended, "the end of the moves", timeout=300)
+    lacked_ranges = require_success(cluster, "backup", backup)["lost_ranges"]
+    require_success(cluster, "set", "zone", "later")
+    names = run_successfully(cluster, "shards")[-1]["replicas"]
+    kill_servers(cluster, names, dead_names)
+    declare_disks_lost(cluster, names)
+
+    assert "no restorable version" in require_failure(cluster, "restore", backup, "--lost-shards")
+    require_success(cluster, "set", "zone/writable", "")
+    assert require_success(cluster, "backup", tmp_path / "last")["lost_ranges"] == lacked_ranges
+    assert read_rows(cluster, b"zone", b"zone/") == [(b"zone", b"later")]
+
+
+@pytest.mark.parametrize("has_system_rows", [False, True])
+def test_follower_refills_lost_range_of_standby_cluster_before_promotion(start_cluster, tmp_path, has_system_rows):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6, *FAST_MOVES), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive) as follower:
+        # The standby cluster places an import on all its servers, apart from the system rows.
+        path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 2500, 10_000))
+        require_success(source, "import", "--prefix", "p/", path)
+        wait_until_replayed(source, standby)
+        shards = run_successfully(standby, "shards")
+        shard = shards[-1] if has_system_rows else find_user_shard(shards)
+        follower.process.send_signal(signal.SIGSTOP)
+        lose_servers(standby, shard["replicas"])
+        wait_for_version(archive, require_success(source, "set", shard["begin"] + "/later", "value")["version"])
+        follower.process.send_signal(signal.SIGCONT)
+        require_success(standby, "promote", "--timeout", 240)
+    assert read_rows(standby) == read_rows(source)

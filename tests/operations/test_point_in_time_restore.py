@@ -1,5 +1,6 @@
 """Restores from a continuous archive, compared with a model."""
 
+import datetime
 import os
 import pty
 import random
@@ -11,8 +12,8 @@ import types
 import pytest
 import tillerkv
 from archive_support import format_time, start_archiver, wait_for_version
-from restore_support import SHORT_LOG, Workload, trim_log
-from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, start_transfer, write_rows
+from restore_support import SHORT_LOG, Workload, start_slow_restore, trim_log
+from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, write_rows
 from test_import import write_file
 
 
@@ -56,6 +57,17 @@ def test_prefix_restore_equals_model_at_any_version(history, start_cluster):
     for version in [*random.Random(0).sample(history.versions, 8), *import_versions, history.versions[0]]:
         require_success(target, "restore", history.archive, "--prefix", "m/", "--version", version, "--yes", "--force")
         assert read_rows(target) == history.workload.compute_rows(version)
+
+
+def test_backup_time_is_that_of_restored_version(start_cluster, tmp_path):
+    cluster, archive = start_cluster(), tmp_path / "archive"
+    with tillerkv.connect(cluster.addresses) as db, start_archiver(cluster, archive):
+        versions = [commit_rows(db, {b"key": b"%d" % index}) for index in range(3)]
+        wait_for_version(archive, versions[-1])
+        for change in db.read_changes(b"", b"\xff", after_version=versions[0] - 1, until_version=versions[-1]):
+            result = require_success(cluster, "restore", archive, "--verify-only", "--version", change.version)
+            backup_time = datetime.datetime.fromisoformat(result["backup_time"]).timestamp()
+            assert backup_time == pytest.approx(change.commit_time, abs=0.0005)
 
 
 def test_version_outside_archive_is_refused_and_default_is_newest(history, start_cluster):
@@ -210,7 +222,7 @@ def test_prefix_restore_of_other_version_replaces_interrupted_one(start_cluster,
     with tillerkv.connect(source.addresses) as db:
         write_rows(db, LARGE_ROWS)
         with start_archiver(source, archive):
-            with start_transfer(target, *command):
+            with start_slow_restore(target, *command[1:]):
                 pass
             transaction = db.begin()
             transaction.clear_range(b"large/001" if has_changes else b"large/", b"large0")

@@ -10,8 +10,8 @@ import pytest
 import tillerkv
 from archive_support import read_lines, start_archiver, wait_for_version
 from local_cluster import wait_until
-from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
-from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, start_transfer, write_rows
+from restore_support import SHORT_LOG, BackgroundCommand, Workload, start_slow_restore, trim_log
+from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, write_rows
 from test_import import generate_rows, write_file
 
 marker_numbers = itertools.count()
@@ -50,6 +50,18 @@ def run_until_report(cluster, text, *arguments):
 
 def follow_until_report(standby, archive, text):
     return run_until_report(standby, text, "restore", archive, "--follow")
+
+
+def block_manifest_reads(archive):
+    """Makes each follower of a stopped archive block in its next refresh. Returns the file to remove afterwards."""
+    last_number = max(int(path.name) for path in (archive / "manifests").iterdir() if path.name.isdigit())
+    os.mkfifo(fifo := archive / "manifests" / f"{last_number + 1:016}")
+    return fifo
+
+
+def require_running(process, duration):
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(duration)
 
 
 def test_two_followers_under_faults_equal_model_at_promotion(start_cluster, tmp_path):
@@ -200,15 +212,14 @@ def test_promotion_does_not_take_end_of_resumed_reload_for_end_of_archive(start_
         write_rows(db, LARGE_ROWS)
     trim_log(source, require_success(source, "set", "gap", "value")["version"])
     with start_archiver(source, archive):
-        with start_transfer(standby, "restore", archive, "--follow"):
+        with start_slow_restore(standby, archive, "--follow"):
             pass
         wait_for_version(archive, require_success(source, "set", "later", "value")["version"])
 
     with run_until_report(standby, "waiting for the follower", "promote", "--timeout", 300) as promotion:
-        with start_transfer(standby, "restore", archive, "--follow"):
-            # After the reload, the follower blocks when it opens this manifest.
-            last_number = max(int(path.name) for path in (archive / "manifests").iterdir() if path.name.isdigit())
-            os.mkfifo(fifo := archive / "manifests" / f"{last_number + 1:016}")
+        arguments = ("restore", archive, "--follow", "--max-mib-per-second", 4)
+        with run_until_report(standby, "all rows of version", *arguments):
+            fifo = block_manifest_reads(archive)
             wait_until(lambda: not standby.get_status()["imports"], "the end of the reload", timeout=300)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 promotion.wait(3)
@@ -218,22 +229,24 @@ def test_promotion_does_not_take_end_of_resumed_reload_for_end_of_archive(start_
     assert read_rows(standby, b"later", b"later0") == [(b"later", b"value")]
 
 
-def test_first_load_outlasts_outage_of_archive_and_second_follower(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_first_load_outlasts_second_follower_and_outage_of_archive(start_cluster, tmp_path, has_outage):
     source, standby, archive, mount = start_cluster(), start_cluster(), tmp_path / "archive", tmp_path / "mount"
     with tillerkv.connect(source.addresses) as db:
         write_rows(db, LARGE_ROWS)
     mount.symlink_to(archive)
     with start_archiver(source, archive):
-        with start_transfer(standby, "restore", mount, "--follow") as follower:
-            mount.unlink()
-            assert any("retrying" in line for line in follower.stderr)
-        with start_transfer(standby, "restore", archive, "--follow") as slow_follower:
-            slow_follower.send_signal(signal.SIGSTOP)
+        with start_slow_restore(standby, mount, "--follow", stderr=subprocess.PIPE) as follower:
+            if has_outage:
+                mount.unlink()
+                assert any("retrying" in line for line in follower.stderr)
+                mount.symlink_to(archive)
+            follower.send_signal(signal.SIGSTOP)
             with start_follower(source, standby, archive):
-                slow_follower.send_signal(signal.SIGCONT)
+                follower.send_signal(signal.SIGCONT)
             wait_until_replayed(source, standby)
             require_success(standby, "promote")
-            assert slow_follower.wait(300) == 0
+            assert follower.wait(300) == 0
     assert read_rows(standby) == read_rows(source)
 
 
@@ -251,3 +264,24 @@ def test_feed_yields_no_replayed_commit(start_cluster, tmp_path):
             assert next(db.read_changes(b"", b"\xff", after_version=version_after_promotion)).version == later_version
             with pytest.raises(tillerkv.TransactionTooOldError):
                 next(db.read_changes(b"", b"\xff", after_version=version))
+
+
+def test_promotion_ignores_reports_that_were_sent_before_it(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with contextlib.ExitStack() as stack:
+        with start_archiver(source, archive):
+            followers = [stack.enter_context(start_follower(source, standby, archive)).process for _ in range(3)]
+            # An idle follower has read the manifest, and is about to report that it is current.
+            require_running(followers[-1], 2)
+            for follower in followers:
+                follower.send_signal(signal.SIGSTOP)
+            wait_for_version(archive, require_success(source, "set", "later", "value")["version"])
+        fifo = block_manifest_reads(archive)
+        with run_until_report(standby, "waiting for the follower", "promote", "--timeout", 300) as promotion:
+            for follower in followers:
+                follower.send_signal(signal.SIGCONT)
+                require_running(promotion, 1.5)
+            fifo.unlink()
+            with BackgroundCommand(standby, "restore", archive, "--follow"):
+                assert promotion.wait(300) == 0
+    assert read_rows(standby) == read_rows(source)

@@ -148,6 +148,17 @@ class CommitQuery {
   WriteListDecoder decoder_;
 };
 
+// Returns the first commit at or after `version`, without its strings.
+Result<LoggedCommit> find_next_commit(Target& target, const proto::BackupFile& file, Version version) {
+  SortedFileCursor cursor(target, file, make_section_range(kCommitSectionPrefix, version), /*read_ahead_bytes=*/0);
+  Result<const SortedEntry*> entry = cursor.read_entry();
+  RETURN_IF_ERROR(entry);
+  const auto commit = *entry != nullptr ? LoggedCommit::decode_entry(**entry) : std::nullopt;
+  if (!commit) return make_damage_error(target, file, fmt::format("it lacks version {}", version));
+  return LoggedCommit{commit->version, commit->batch_first_version, commit->time_ms, commit->is_import,
+                      commit->ends_batch};
+}
+
 }  // namespace
 
 Result<Version> find_first_version_since(Target& target, const proto::BackupFile& file, std::uint64_t time_ms) {
@@ -159,12 +170,15 @@ Result<Version> find_first_version_since(Target& target, const proto::BackupFile
   return version;
 }
 
+Result<std::uint64_t> find_version_time_in_file(Target& target, const proto::BackupFile& file, Version version) {
+  const Result<LoggedCommit> commit = find_next_commit(target, file, version);
+  RETURN_IF_ERROR(commit);
+  return commit->version == version ? commit->time_ms : std::max<std::uint64_t>(commit->time_ms, 1) - 1;
+}
+
 Result<Version> find_batch_end_in_file(Target& target, const proto::BackupFile& file, Version version) {
-  SortedFileCursor cursor(target, file, make_section_range(kCommitSectionPrefix, version), /*read_ahead_bytes=*/0);
-  Result<const SortedEntry*> entry = cursor.read_entry();
-  RETURN_IF_ERROR(entry);
-  const auto commit = *entry != nullptr ? LoggedCommit::decode_entry(**entry) : std::nullopt;
-  if (!commit) return make_damage_error(target, file, fmt::format("it lacks version {}", version));
+  const Result<LoggedCommit> commit = find_next_commit(target, file, version);
+  RETURN_IF_ERROR(commit);
   return commit->version == version && commit->ends_batch ? version
                                                           : std::min(version, commit->batch_first_version - 1);
 }

@@ -3,12 +3,23 @@
 #include <fmt/chrono.h>
 
 #include "archive/manifest.h"
+#include "archive/timestamps.h"
 #include "backup/row_import.h"
 #include "cli/support/text.h"
 #include "common/keys.h"
 #include "import/import.h"
 
 namespace tillerkv::cli {
+namespace {
+
+Json describe_backup_time(const ArchiveReader& archive, Version backup_version) {
+  const ArchiveSummary summary = archive.get_summary();
+  if (!summary.is_continuous) return fmt::format("{:%FT%TZ}", fmt::gmtime(summary.start_time_seconds));
+  const Result<std::uint64_t> time_ms = archive.find_version_time(backup_version);
+  return time_ms ? Json(format_time(*time_ms)) : Json();
+}
+
+}  // namespace
 
 void add_transfer_options(CLI::App& command, TransferArguments& arguments) {
   add_client_options(command, arguments.client);
@@ -53,7 +64,7 @@ Json describe_transfer(const ArchiveReader& archive, Version backup_version, con
   return {{"backup_id", fmt::format("{:016x}", summary.backup_id)},
           {"backup_cluster_id", summary.cluster_id},
           {"backup_version", backup_version},
-          {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(summary.start_time_seconds))},
+          {"backup_time", describe_backup_time(archive, backup_version)},
           {"lost_ranges", lost_ranges},
           {"rows", totals.row_count},
           {"bytes", totals.byte_count},

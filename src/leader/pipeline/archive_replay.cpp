@@ -4,8 +4,8 @@ namespace tillerkv {
 
 Result<void> ArchiveReplay::check_condition(const proto::CursorCondition& condition, const RestoreState& state) const {
   if (!state.is_standby) return make_error(ErrorCode::invalid_argument, "the cluster is not a standby cluster");
-  const bool is_current = cursor_ ? cursor_->version() == condition.cursor_version()
-                                  : !resolver_.has_writes_after(condition.read_version());
+  const bool is_current = (cursor_ && cursor_->version() == condition.cursor_version()) ||
+                          !resolver_.has_writes_after(condition.read_version());
   if (is_current) return {};
   return make_error(ErrorCode::aborted, "the standby cluster's cursor may have moved from version {}",
                     condition.cursor_version());

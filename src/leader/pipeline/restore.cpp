@@ -36,7 +36,9 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
     return make_error(ErrorCode::invalid_argument,
                       "the cluster is not empty: the restore of backup {:016x} is complete", state.backup_id);
   }
-  if (state.backup_id != 0 && !is_same_backup) {
+  const bool is_begin = restore.step() == Restore::BEGIN;
+  if (is_begin && restore.backup_version() == 0 && state.backup_id == restore.backup_id()) return {};
+  if (state.backup_version != 0 && !is_same_backup) {
     return make_error(ErrorCode::invalid_argument,
                       "the cluster is not empty: it holds a part of backup {:016x} at version {}, not of backup "
                       "{:016x} at version {}",
@@ -44,13 +46,13 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
   }
   // Release 0.2.0 began its restores without a skipped_count.
   const bool lacks_skipped_count = state.skipped_count == 0 && restore.skipped_count() != 0;
-  if (is_same_backup && !lacks_skipped_count) {
+  if (is_same_backup && state.backup_version != 0 && !lacks_skipped_count) {
     // A leader may have failed between the record of the state and the batch that moves the version.
     resolver.advance_version(state.backup_version + state.skipped_count);
     return restore.step() == Restore::FINISH ? complete_restore(restore.is_standby()) : Result<void>();
   }
-  if (restore.step() != Restore::BEGIN) return make_error(ErrorCode::invalid_argument, "no restore has begun");
-  if (!is_same_backup &&
+  if (!is_begin) return make_error(ErrorCode::invalid_argument, "no restore has begun");
+  if (!state.is_in_progress() &&
       (restore.empty_version() == 0 || resolver.has_writes_after(restore.empty_version()) || is_loading_clients)) {
     return make_error(ErrorCode::conflict, "the cluster has been used after version {}", restore.empty_version());
   }

@@ -111,6 +111,24 @@ TEST_F(RestoreTest, ResumedRestoreOfEarlierReleaseGetsOneSkippedCount) {
   EXPECT_GT(state.generation_floor, kBackupVersion + kMinSkippedCount);
 }
 
+TEST_F(RestoreTest, RestoreWithoutVersionRefusesClientsUntilAnyRestoreReplacesIt) {
+  const auto remove_version = [](proto::CommitRequest request) {
+    request.mutable_admin()->mutable_restore()->clear_backup_version();
+    return request;
+  };
+  ASSERT_EQ(execute_step(remove_version(make_step(Restore::BEGIN))), "success");
+  EXPECT_TRUE(state.refuses_commits());
+  EXPECT_EQ(execute_step(remove_version(make_step(Restore::FINISH))), "invalid_argument");
+  proto::CommitRequest begin = make_step(Restore::BEGIN);
+  begin.mutable_admin()->mutable_restore()->clear_empty_version();
+  begin.mutable_admin()->mutable_restore()->set_backup_id(8);
+  ASSERT_EQ(execute_step(begin), "success");
+  EXPECT_EQ(execute_step(remove_version(begin)), "success");
+  EXPECT_EQ(execute_step(remove_version(make_step(Restore::BEGIN))), "invalid_argument");
+  EXPECT_EQ(state.backup_id, 8);
+  EXPECT_EQ(state.backup_version, kBackupVersion);
+}
+
 TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
   leader.publish_range("job", get_prefix_range("key"));
   const Version write_version = commit_batch();

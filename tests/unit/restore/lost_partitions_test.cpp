@@ -65,5 +65,15 @@ TEST_F(LostPartitionsTest, FindsNewestIntactVersionAfterTwoLosses) {
               HasSubstr(fmt::format("the newest intact version is {}", lost_version - 1)));
 }
 
+TEST_F(LostPartitionsTest, DividesRangeAtBoundsOfLostPartition) {
+  archive_commits(3);
+  const Version lost_version = archive_import(/*is_lost=*/true);
+  archive_commits(3);
+  std::vector<std::tuple<std::string, std::string, std::optional<Version>>> parts;
+  const Result<std::vector<IntactRange>> ranges = divide_by_intact_version(*open_reader(), {"a", "d"});
+  for (const IntactRange& part : ranges.value()) parts.emplace_back(part.range.begin, part.range.end, part.version);
+  EXPECT_EQ(parts, (decltype(parts){{"a", "b", version}, {"b", "c", lost_version - 1}, {"c", "d", version}}));
+}
+
 }  // namespace
 }  // namespace tillerkv

@@ -36,7 +36,7 @@ Rows read_in_two_ranges(const RangeReader& read_range, const std::string& split_
 
 TEST(MutationOverlayTest, EqualsSequentialApplication) {
   using enum MutationType;
-  for (unsigned seed = 0; seed < 500; ++seed) {
+  for (unsigned seed = 0; seed < 1500; ++seed) {
     std::mt19937 random(seed);
     const auto draw_key = [&] { return std::to_string(random() % 30); };
     Rows rows;
@@ -48,6 +48,14 @@ TEST(MutationOverlayTest, EqualsSequentialApplication) {
       const std::string key = draw_key();
       const std::string operand =
           type == clear_range ? std::max(key, draw_key()) : fmt::format("{:08}", random() % 999);
+      if (type == clear_range && key < operand && seed % 2 == 1 && random() % 2 == 0) {
+        Rows imported_rows;
+        for (int count = 0; count < 15; ++count) imported_rows[draw_key()] = fmt::format("import {}", index);
+        overlay.replace_range({key, operand}, create_map_reader(imported_rows));
+        rows.erase(rows.lower_bound(key), rows.lower_bound(operand));
+        rows.insert(imported_rows.lower_bound(key), imported_rows.lower_bound(operand));
+        continue;
+      }
       overlay.add_mutation({type, key, operand});
       if (type == clear || type == clear_range) {
         rows.erase(rows.lower_bound(key), rows.lower_bound(type == clear ? get_successor_key(key) : operand));
