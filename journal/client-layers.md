@@ -24,7 +24,7 @@ mask nothing. The reads of a cached session have several versions, so `add_read_
 pending commit that the attempt has read. That can cause a needless repetition, and misses no write.
 
 Leaving all snapshot reads of a cached session unvalidated was wrong: in 51 of 306 calls, a cached key and an uncached one showed a traded item
-twice or not at all. They now stay unvalidated only while all reads of the attempt have one version.
+twice or not at all. They now go to the servers at one version; see [the bug](bugs/cached-snapshot-read-saw-aborted-write.md).
 
 ## Queues
 

@@ -82,7 +82,7 @@ def test_ordinary_read_after_a_snapshot_read_sees_the_same_state(source, db, sto
         if next(attempt_indexes) == 0:
             store_rows({b"k1": b"new", b"~uncached": b"new"})
             if source is not db:
-                wait_until(lambda: source.get_cached_snapshot().get(b"k1"), "the update of the cache")
+                wait_until(lambda: source.get_cached_snapshot(30).get(b"k1"), "the update of the cache")
         return first_value, tx.get(b"k1")
 
     attempt_indexes = itertools.count()
@@ -90,11 +90,12 @@ def test_ordinary_read_after_a_snapshot_read_sees_the_same_state(source, db, sto
 
 
 @pytest.mark.parametrize("source", ["database", "cached"], indirect=True)
-def test_snapshot_read_is_as_new_as_a_finished_watch(source, store_rows):
+def test_snapshot_read_is_as_new_as_a_finished_watch(source, db, store_rows):
     for value in (b"%d" % index for index in range(20)):
         watch = source.run(lambda tx: tx.watch(b"k1"))
         store_rows({b"k1": value})
         watch.wait()
+        assert source is db or source.get_cached_snapshot(30).get(b"k1") == value
         assert source.run(lambda tx: tx.get(b"k1", snapshot=True)) == value
 
 

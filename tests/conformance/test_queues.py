@@ -184,7 +184,7 @@ def test_consumer_of_a_leased_session_returns_when_its_database_closes(
     db, connect, shared_cluster, client_id, executor
 ):
     database = connect(shared_cluster.addresses)
-    session = database.open_session(client_id, lease=database.open_lease(client_id, ttl=60))
+    session = database.open_session(client_id, lease=database.open_lease(client_id, ttl=60.0))
     db.run(lambda tx: tx.enqueue(b"mail", b"gift"))
     consumer = executor.submit(session.consume, b"mail", log_message)
     wait_for_value(db, b"gift")

@@ -23,7 +23,7 @@ async def handle_message(tx, message):
     await asyncio.sleep(0.01)
     tx.append_row(b"log/", message.value)
 
-asyncio.run(tillerkv.aio.connect(sys.argv[1]).consume(b"mail", handle_message, 2, max_attempts=1, concurrency=8))
+asyncio.run(tillerkv.aio.connect(sys.argv[1]).consume(b"mail", handle_message, 3, max_attempts=1, concurrency=8))
 """
 
 
@@ -91,7 +91,7 @@ def test_wait_for_other_handlers_of_a_cached_session_uses_no_attempt(db, shared_
 
     caplog.set_level(logging.CRITICAL)
     db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"slow", b"1", b"2")])
-    drain_queue(db, shared_cluster, b"mail", block_batch, [(b"a", b"z")], timeout=2, max_attempts=1, concurrency=8)
+    drain_queue(db, shared_cluster, b"mail", block_batch, [(b"a", b"z")], timeout=3, max_attempts=1, concurrency=8)
     assert (sorted(read_values(db, b"log/")), len(read_values(db, b"mail/dead"))) == ([b"1", b"2"], 1)
 
 

@@ -35,6 +35,9 @@ void SessionPipeline::create_snapshot(Instant deadline, Promise<CachedSnapshot> 
     if (!range.is_usable())
       return request->promise.set_result(std::unexpected(make_unavailable_error(range.get_bounds())));
     min_version = std::max(min_version, range.get_change_version());
+    // A watch has promised that later reads are at least as new as its result.
+    const Version watched_version = core_.get_watches().raise_to_results(range.get_bounds(), range.get_version());
+    if (watched_version > range.get_version()) min_version = std::max(min_version, watched_version);
     common_version = std::min(common_version, range.get_version());
     request->rows.ranges.push_back({range.get_bounds(), range.get_rows()});
   }

@@ -17,6 +17,7 @@ constexpr std::uint32_t kMaxRetryDoublings = 8;
 constexpr Duration kSlotExpiryInterval = 100ms;
 constexpr std::size_t kLossSliceWatchCount = 1024;
 constexpr Duration kLossSliceInterval = 1ms;
+constexpr std::size_t kMaxRecentResultCount = 64;
 
 ReadSet make_read_set(const KeyRange& range, bool is_single_key) {
   ReadSet reads;
@@ -322,7 +323,24 @@ void WatchSet::finish_watch(std::uint64_t id, Result<Version> result) {
   if (watch.connection_id != 0 && !core_.is_closed()) cancel_registration(id, watch);
   // The watch's transaction may have committed.
   if (!result) result.error().is_retryable = false;
+  if (result && watch.range.begin < kSystemKeyBegin) {
+    recent_results_.emplace_back(std::move(watch.range), *result);
+    max_recent_version_ = std::max(max_recent_version_, *result);
+    if (recent_results_.size() > kMaxRecentResultCount) {
+      max_earlier_version_ = std::max(max_earlier_version_, recent_results_.front().second);
+      recent_results_.pop_front();
+    }
+  }
   watch.promise.set_result(std::move(result));
+}
+
+Version WatchSet::raise_to_results(const KeyRange& range, Version version) const {
+  if (version >= max_recent_version_) return version;
+  version = std::max(version, max_earlier_version_);
+  for (const auto& [watched, result] : recent_results_) {
+    if (watched.begin < range.end && range.begin < watched.end) version = std::max(version, result);
+  }
+  return version;
 }
 
 void WatchSet::close() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -32,6 +33,9 @@ class WatchSet {
 
   // Yields a version at which `key` does not have `value`. It had that value at a version that this client has seen.
   Future<Version> watch_value(const std::string& key, std::optional<std::string> value, const WatchOptions& options);
+
+  // Returns `version`, or the higher result of a watch that may have overlapped `range`.
+  Version raise_to_results(const KeyRange& range, Version version) const;
 
   void handle_reply(ConnectionId connection_id, const proto::WatchReply& reply);
   void handle_loss(ConnectionId connection_id) { recover_registrations(connection_id, /*first_id=*/0); }
@@ -101,6 +105,9 @@ class WatchSet {
   bool is_slot_expiry_scheduled_ = false;
   WatchQuota quota_ = WatchQuota::create_for_client();
   std::uint64_t last_id_ = 0;
+  std::deque<std::pair<KeyRange, Version>> recent_results_;  // Of watches of user keys.
+  Version max_recent_version_ = 0;
+  Version max_earlier_version_ = 0;  // Of the results that have left `recent_results_`.
 };
 
 }  // namespace tillerkv::client
