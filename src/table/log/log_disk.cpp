@@ -85,17 +85,17 @@ void LogDisk::rewrite_segment(const IndexRange& range, std::vector<LogRecordPtr>
   });
 }
 
-void LogDisk::retire_segments(ResultCallback callback) {
+void LogDisk::retire_segments(std::function<void(const Result<RetiredSegments>&)> callback) {
   writer_loop_.post([this, callback = std::move(callback)]() mutable {
     loop_.post(std::bind_front(std::move(callback), storage_->retire_segments()));
   });
 }
 
-void LogDisk::remove_retired_segments(ResultCallback callback) {
-  writer_loop_.post([this, callback = std::move(callback)]() mutable {
+void LogDisk::remove_retired_segments(const RetiredSegments& segments, ResultCallback callback) {
+  writer_loop_.post([this, segments, callback = std::move(callback)]() mutable {
     // A trim before retire_segments has kept the last segment.
     Result<void> result = storage_->trim_records(decode_point(saved_state_.base().point()).index);
-    if (result) result = storage_->remove_retired_segments();
+    if (result) result = storage_->remove_retired_segments(segments);
     loop_.post(std::bind_front(std::move(callback), std::move(result)));
   });
 }

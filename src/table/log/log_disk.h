@@ -45,8 +45,8 @@ class LogDisk {
     return storage_->find_segment_records(index);
   }
   // These call the methods of LogStorage once, and may precede the pending writes.
-  void retire_segments(ResultCallback callback);
-  void remove_retired_segments(ResultCallback callback);
+  void retire_segments(std::function<void(const Result<RetiredSegments>&)> callback);
+  void remove_retired_segments(const RetiredSegments& segments, ResultCallback callback);
   void close_segment(std::uint64_t index, ResultCallback callback);
   void rewrite_segment(const IndexRange& range, std::vector<LogRecordPtr> records, ResultCallback callback);
 

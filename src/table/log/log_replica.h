@@ -126,9 +126,12 @@ class LogReplica {
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
   ReplicationLag lag_;
   HealthCache health_;
-  // Only retired segments hold the commits through retired_version_, and they hold no record after retired_point_.
-  Version retired_version_{};
-  CommitPoint retired_point_;
+  struct Retirement {
+    RetiredSegments segments;
+    CommitPoint last_point;  // They hold no later record.
+  };
+  // By a version through which only those segments hold commits. A purge waits for no segment of a later one.
+  std::map<Version, Retirement> retirements_;
 
   LogDisk disk_;
   ChannelServer channels_;

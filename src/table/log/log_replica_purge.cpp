@@ -4,6 +4,12 @@
 #include "table/log/log_replica.h"
 
 namespace tillerkv {
+namespace {
+
+// A purge whose entry is dropped waits for the segments of the next one.
+constexpr std::size_t kMaxRetirementCount = 4096;
+
+}  // namespace
 
 Result<void> LogReplica::handle_purge(ChannelId id, const proto::PurgeRequest& request) {
   if (has_fork()) return make_error(ErrorCode::wrong_cluster, "{}", identity_.context->get_fork_reason());
@@ -41,25 +47,28 @@ void LogReplica::advance_purge(ChannelId id, const proto::PurgeRequest& request,
     proto::Message message;
     proto::PurgeReply& reply = *message.mutable_purge_reply();
     if (!result) encode_error(result.error(), *reply.mutable_error());
-    if (retired_version_ >= version) encode_point(retired_point_, *reply.mutable_retired_point());
+    if (const auto retired = retirements_.lower_bound(version); retired != retirements_.end()) {
+      encode_point(retired->second.last_point, *reply.mutable_retired_point());
+    }
     if (trim_index >= kGenesisPoint.index && index_.get_base().index >= trim_index) {
       *reply.mutable_base() = index_.describe_base(index_.get_base().index);
     }
     channels_.send_message(id, message);
   };
-  if (retired_version_ >= version) {
+  if (const auto retired = retirements_.lower_bound(version); retired != retirements_.end()) {
+    const RetiredSegments segments = retired->second.segments;
     // Only the retention is overridden: trim_index_ protects the records that a shard replica needs.
     trim_through(std::min({trim_index, trim_index_, durable_point.index}));
-    return disk_.remove_retired_segments(send_reply);
+    return disk_.remove_retired_segments(segments, send_reply);
   }
   if (durable_point.version < version && index_.get_last().index >= kGenesisPoint.index) {
     return send_reply(make_error(ErrorCode::unavailable, "the log is not trimmed yet"));
   }
-  disk_.retire_segments([this, durable_point, send_reply](const Result<void>& result) {
-    if (!result) return send_reply(result);
-    retired_version_ = durable_point.version;
-    retired_point_ = index_.get_last().get_point();
-    disk_.remove_retired_segments(send_reply);
+  disk_.retire_segments([this, durable_point, send_reply](const Result<RetiredSegments>& segments) {
+    if (!segments) return send_reply(std::unexpected(segments.error()));
+    retirements_[durable_point.version] = {*segments, index_.get_last().get_point()};
+    if (retirements_.size() > kMaxRetirementCount) retirements_.erase(retirements_.begin());
+    disk_.remove_retired_segments(*segments, send_reply);
   });
 }
 

@@ -104,6 +104,21 @@ TEST_F(PurgeTest, WaitsForServerThatMissedTheWrite) {
   expect_complete_purge();
 }
 
+TEST_F(PurgeTest, CompletesWhileLaterPurgesStart) {
+  write_value(3, /*has_workload=*/false);
+  start_purge();
+  bool is_complete = false;
+  for (int count = 0; count < 40 && !is_complete; ++count) {
+    is_complete = run_purge(400ms);
+    const std::optional<PurgeProgress> first_progress = progress_;
+    start_purge();
+    run_purge(1ms);
+    progress_ = first_progress;
+  }
+  EXPECT_TRUE(is_complete);
+  EXPECT_EQ(count_tables_with_value(), 0);
+}
+
 TEST_F(PurgeTest, EmptiesLogOfFormerMemberWhichCanJoinAgain) {
   write_value(4);
   replace_log_member(get_table(0), get_table(3));

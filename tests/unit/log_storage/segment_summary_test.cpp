@@ -119,11 +119,11 @@ TEST_F(SegmentSummaryTest, RewriteOfSegmentSurvivesPowerLossOrErrorAtEveryStep) 
 
 TEST_F(SegmentSummaryTest, RewrittenSegmentStaysRetired) {
   append_committed_records(4);
-  ASSERT_TRUE(log_.storage->retire_segments());
+  const RetiredSegments segments = log_.storage->retire_segments().value();
   ASSERT_TRUE(log_.storage->rewrite_segment({1, 4}, log_.storage->read_records(1, 1 << 20).value(), 0));
-  EXPECT_FALSE(log_.storage->remove_retired_segments());
+  EXPECT_FALSE(log_.storage->remove_retired_segments(segments));
   ASSERT_TRUE(log_.storage->trim_records(4));
-  EXPECT_TRUE(log_.storage->remove_retired_segments());
+  EXPECT_TRUE(log_.storage->remove_retired_segments(segments));
 }
 
 TEST_F(SegmentSummaryTest, RestartFindsReplacedSegment) {

@@ -31,6 +31,12 @@ struct IndexRange {
   std::uint64_t last = 0;
 };
 
+// The segments that existed at one call of LogStorage::retire_segments.
+struct RetiredSegments {
+  std::uint64_t end_file_number = 0;
+  std::uint64_t last_generation = 0;  // A rewritten segment has a new file and its old generation.
+};
+
 // The durable state of a log replica: consecutive records in recycled, preallocated segments, and one small state
 // blob. All calls block. One thread writes; others may concurrently call find_segment_records, read_records,
 // verify_records and prepare_segment.
@@ -79,9 +85,10 @@ class LogStorage {
   // Releases the segments that hold only records through `index`.
   virtual Result<void> trim_records(std::uint64_t index) = 0;
   // Continues the log in a new file. No segment file that exists now, in use or spare, is written again.
-  virtual Result<void> retire_segments() = 0;
-  // Removes the quarantined segments, and the retired ones that are trimmed. Returns `unavailable` if one remains.
-  virtual Result<void> remove_retired_segments() = 0;
+  virtual Result<RetiredSegments> retire_segments() = 0;
+  // Removes the quarantined segments, and the retired ones that are trimmed. Returns `unavailable` if one of
+  // `segments` remains.
+  virtual Result<void> remove_retired_segments(const RetiredSegments& segments) = 0;
   // Ensures that no further record is appended to the segment that holds record `index`.
   virtual Result<void> close_segment(std::uint64_t index) = 0;
   // Atomically replaces the closed segment that holds exactly `range` by a new file with `records`. They must be the

@@ -73,16 +73,14 @@ void SegmentPool::release_file(SegmentFile segment, bool is_reusable) {
   }
 }
 
-void SegmentPool::retire_files() {
+std::uint64_t SegmentPool::retire_files() {
   const std::scoped_lock lock(mutex_);
   first_reusable_number_ = next_number_;
   std::ranges::move(spares_, std::back_inserter(obsolete_files_));
   spares_.clear();
-}
-
-bool SegmentPool::is_retired(std::uint64_t file_number) const {
-  const std::scoped_lock lock(mutex_);
-  return file_number < first_reusable_number_;
+  // Otherwise each of frequent purges would leave an almost empty segment of the full size.
+  next_block_count_ = std::min(kFirstSegmentBlocks, full_block_count_);
+  return first_reusable_number_;
 }
 
 Result<void> SegmentPool::remove_obsolete_files() {

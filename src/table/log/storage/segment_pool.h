@@ -40,8 +40,8 @@ class SegmentPool {
   void release_file(SegmentFile segment, bool is_reusable);
 
   // Queues the removal of the spares, and makes every other existing file unusable as a spare. Performs no I/O.
-  void retire_files();
-  bool is_retired(std::uint64_t file_number) const;
+  // Returns the next file number.
+  std::uint64_t retire_files();
 
   // Removes the queued files.
   Result<void> remove_obsolete_files();

@@ -154,24 +154,23 @@ Result<void> SegmentedLog::trim_records(std::uint64_t index) {
   return {};
 }
 
-Result<void> SegmentedLog::retire_segments() {
+Result<RetiredSegments> SegmentedLog::retire_segments() {
   if (retained_manifest_) return make_error(ErrorCode::unavailable, "the log has an unreadable segment");
-  pool_.retire_files();
-  retired_generation_ = manifest_.generation;
-  return manifest_.segments.empty() ? Result<void>() : start_segment();
+  const RetiredSegments segments{pool_.retire_files(), manifest_.generation};
+  if (!manifest_.segments.empty()) RETURN_IF_ERROR(start_segment());
+  return segments;
 }
 
-Result<void> SegmentedLog::remove_retired_segments() {
+Result<void> SegmentedLog::remove_retired_segments(const RetiredSegments& segments) {
   RETURN_IF_ERROR(pool_.remove_obsolete_files());
   const auto names = file_system_.list_directory(options_.directory);
   RETURN_IF_ERROR(names);
-  const auto is_retired_file = [this](const std::string& name) {
+  const auto is_retired_file = [&](const std::string& name) {
     const auto number = parse_segment_name(name);
-    return number && pool_.is_retired(*number);
+    return number && *number < segments.end_file_number;
   };
-  // A rewritten segment has a new file and its old generation.
   if (std::ranges::any_of(*names, is_retired_file) ||
-      (!manifest_.segments.empty() && manifest_.segments.front().first_generation <= retired_generation_)) {
+      (!manifest_.segments.empty() && manifest_.segments.front().first_generation <= segments.last_generation)) {
     return make_error(ErrorCode::unavailable, "the log is not trimmed yet");
   }
   for (const std::string& name : *names) {

@@ -73,8 +73,8 @@ class SegmentedLog final : public LogStorage {
   Result<void> save_state(std::string_view state) override;
   Result<void> commit_truncation() override;
   Result<void> trim_records(std::uint64_t index) override;
-  Result<void> retire_segments() override;
-  Result<void> remove_retired_segments() override;
+  Result<RetiredSegments> retire_segments() override;
+  Result<void> remove_retired_segments(const RetiredSegments& segments) override;
   std::uint64_t get_write_count() const override { return write_count_; }
   std::optional<IndexRange> find_segment_records(std::uint64_t index) const override {
     return index_.find_segment_records(index);
@@ -128,7 +128,6 @@ class SegmentedLog final : public LogStorage {
   // After a failed manifest write, recovery may find either generation, so no frame can be written until one succeeds.
   bool is_manifest_uncertain_ = false;
   std::vector<SegmentFile> uncertain_files_;  // Only a manifest whose write has failed lists them.
-  std::uint64_t retired_generation_ = 0;      // The segments through this first_generation hold retired records.
 };
 
 }  // namespace tillerkv
