@@ -206,6 +206,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BlockRepairTest, testing::Range(0, 12));
 
 TEST_F(BlockRepairTest, EmptiedBlockOfTombstonesRevivesNoRow) {
   Model model = create_unique_rows();
+  // Beside this row, the deletions are too small to start a compaction.
+  model["a"] = std::string(900'000, 'v');
   flush_model(model);
   model.erase(model.lower_bound(format_key(10)), model.lower_bound(format_key(kKeyCount - 10)));
   flush_model(model);

@@ -1,5 +1,6 @@
 // Scrubs, repairs of damaged ranges, and catch-up by digest.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "table/shard/shard_format.h"
 #include "tests/unit/shard/shard_cluster.h"
@@ -101,6 +102,19 @@ TEST_F(RangeRepairTest, ReadStartsRepairThatKeepsHistoryOfOtherKeys) {
   expect_intact_replicas();
   EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000", "k103"}, version)).has_error());
   EXPECT_FALSE(cluster.read_routed(request_keys({"k000", "k101"}, version)).has_error());
+}
+
+// Known issue: a repair copies no version below the applied one.
+TEST_F(RangeRepairTest, ExpectedFailureKeepsSnapshotThroughRepairsOfAllReplicas) {
+  const Version version = cluster.commit_rows(1, "new") - 1;
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+  for (const char name : {'a', 'b', 'c'}) {
+    get_damage(name) = {{"k100", "k103"}};
+    ASSERT_FALSE(scrub_server(name).has_error());
+  }
+  ASSERT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
+  const bool is_readable = !cluster.read_routed(request_keys({"k101"}, version)).has_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 TEST_F(RangeRepairTest, RepairsOverlappingDamageOfAllReplicas) {
