@@ -302,7 +302,6 @@ class RocksRowStore final : public RowStore {
 
   Result<void> read_and_record_damage(const proto::ReadRequest& request, Version version, proto::ReadReply& reply,
                                       bool is_bulk) {
-    const ScopedBlockCacheBypass bypass(is_bulk);
     Result<void> result = damage_detector_.repeat_read([&] { return read_layers(request, version, reply, is_bulk); });
     if (result || result.error().code != ErrorCode::corruption) return result;
     const Version flushed_version = get_view()->flushed->version;
@@ -366,6 +365,8 @@ class RocksRowStore final : public RowStore {
                            bool is_bulk = false) {
     const std::shared_ptr<const ReadView> view = get_view();
     RETURN_IF_ERROR(check_retention(version));
+    // A read of the history seeks in the same blocks of many files again and again.
+    const ScopedBlockCacheBypass bypass(is_bulk && version >= view->flushed->version);
     reply.clear_values();
     reply.clear_ranges();
     Result<void> result = read_keys(*view, request.keys(), version, *reply.mutable_values());

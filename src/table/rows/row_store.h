@@ -113,7 +113,7 @@ class RowStore {
   // Returns transaction_too_old if `version` is below the GC watermark. Damage that affects only old versions raises
   // it. Other damage ends the reply early, or gives `corruption` if no value or row precedes it.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
-  // The same for copies and comparisons. It reads the rows from the files, and displaces nothing from a cache.
+  // The same for copies and comparisons. It reads the newest rows from the files, and displaces nothing from a cache.
   virtual Result<void> read_bulk_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
     return read_rows(request, version, reply);
   }

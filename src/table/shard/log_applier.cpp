@@ -296,10 +296,9 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
     if (const auto error = has_reported_error_ ? std::nullopt : store_->get_space_error()) record_full_disk(*error);
     watches_.publish_records(batch);
     copier_.keep_records(batch);
-    if (batch.back()->find_publication()) {
+    if (const proto::ImportJob* job = batch.back()->find_publication()) {
       // Replaying the record would not add the imported rows to a copy that began before it.
-      copier_.restart_copying(nullptr);
-      copier_.restart_copying(writer_.get());
+      copier_.restart_range({job->begin(), job->end()});
       needs_prompt_flush_ = true;
     }
     // The remaining records were filtered for the old assignment.

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "protocol/import_jobs.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
@@ -193,9 +194,10 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotAfterOutageOfAllSources) {
 TEST_F(SnapshotCopyTest, HoldsSnapshotAfterRepeatedResetsAtOneKey) {
   const Version version = open_long_snapshot();
   run_snapshots(1s);
-  cluster.network.set_filter([](const SimulatedFrame& frame) {
-    const bool is_reset = frame.get_type() == proto::Message::kCopyRequest &&
-                          frame.decode_message().copy_request().kind() == proto::CopyRequest::ROWS;
+  cluster.network.set_filter([version](const SimulatedFrame& frame) {
+    if (frame.get_type() != proto::Message::kCopyRequest) return FrameAction::deliver;
+    const proto::CopyRequest request = frame.decode_message().copy_request();
+    const bool is_reset = request.kind() == proto::CopyRequest::ROWS && request.version() <= version;
     return is_reset ? FrameAction::reset : FrameAction::deliver;
   });
   start_copy();
@@ -352,6 +354,35 @@ TEST(RepeatedCopyTest, CopyAfterLogGapIsNotDelayedByDiscardedChunk) {
   cluster.network.heal_partitions();
   cluster.scheduler.run_for(10s);
   EXPECT_TRUE(cluster.is_durable('d'));
+}
+
+TEST(RepeatedCopyTest, CompletesWhileImportsOfOtherKeysArePublished) {
+  ShardCluster cluster({{"", "abc"}, {"x", "abc"}, {"y", "abc"}});
+  cluster.commit_rows(10, "value");
+  cluster.get_server('d').inject_error = [](RowStoreOperation operation) {
+    if (operation == RowStoreOperation::read) block_running_loop(100ms);
+    return Result<void>();
+  };
+  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}, {"y", "abc"}});
+  for (std::uint64_t job_id = 1; job_id <= 200; ++job_id) {
+    proto::Topology topology = cluster.log.get_topology();
+    topology.clear_imports();
+    proto::ImportJob& job = *topology.add_imports();
+    job.set_id(job_id);
+    job.set_name("job");
+    job.set_begin("x");
+    job.set_end("y");
+    job.set_part_count(1);
+    job.set_state(proto::ImportJob::PUBLISHED);
+    job.set_version(cluster.log.get_point().version + 1);
+    job.set_publication_index(cluster.log.get_point().index + 1);
+    job.set_shard_totals(encode_shard_totals(std::vector<RowTotals>(1)));
+    std::string mutations;
+    append_mutation(mutations, {MutationType::clear_range, "x", "y"});
+    cluster.log.append_record(mutations, topology);
+    cluster.scheduler.run_for(20ms);
+  }
+  EXPECT_EQ(cluster.scan_server('d', "", "x"), 10);
 }
 
 // The parameter tells whether the three shards are merged after their copies.

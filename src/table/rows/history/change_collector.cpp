@@ -27,21 +27,23 @@ class ChangeCollector {
 
   // Takes the layers oldest first, which orders the writes of one version.
   Result<void> add_layer(const RowLayer& layer) {
-    const std::size_t old_write_count = writes_.size();
     layer.visit_cleared_ranges(scan_, [&](std::string_view begin, std::string_view end, Version version) {
       begin = std::max(begin, scan_.begin);
       if (version > scan_.base_version && version <= scan_.last_version && !is_beyond_limit({begin, version})) {
         writes_.push_back({std::string(begin), version, MutationType::clear_range, std::string(end)});
+        kept_bytes_ += writes_.back().count_bytes();
       }
     });
     layer_bytes_ = 0;
     previous_delta_.reset();
     RETURN_IF_ERROR(layer.visit_writes(scan_, std::bind_front(&ChangeCollector::add_write, this)));
-    if (writes_.size() > old_write_count) lower_limit();
+    // Sorting after each layer would multiply the work by the number of flushes.
+    if (kept_bytes_ > 2 * max_bytes_) lower_limit();
     return {};
   }
 
   RowChanges build_changes() {
+    lower_limit();
     RowChanges changes{.end = std::string(scan_.end), .last_version = scan_.last_version};
     if (limit_ && limit_->first == scan_.begin) {
       changes = {.end = get_successor_key(scan_.begin), .last_version = limit_->second - 1};
@@ -76,6 +78,7 @@ class ChangeCollector {
     } else {
       write.operand = row.value.value_or("");
     }
+    kept_bytes_ += write.count_bytes();
     // The last write of the layer must be one that lower_limit removes.
     return std::exchange(layer_bytes_, layer_bytes_ + write.count_bytes()) <= max_bytes_;
   }
@@ -90,13 +93,11 @@ class ChangeCollector {
   }
 
   void lower_limit() {
-    std::size_t bytes = 0;
-    for (const Write& write : writes_) bytes += write.count_bytes();
-    if (bytes > max_bytes_) {
+    if (kept_bytes_ > max_bytes_) {
       std::vector<const Write*> order(writes_.size());
       std::ranges::transform(writes_, order.begin(), [](const Write& write) { return &write; });
       std::ranges::sort(order, {}, &Write::get_position);
-      bytes = 0;
+      std::size_t bytes = 0;
       const auto excess = std::ranges::find_if(order, [&](const Write* write) {
         return std::exchange(bytes, bytes + write->count_bytes()) > max_bytes_ &&
                write->get_position() != order.front()->get_position();
@@ -106,11 +107,14 @@ class ChangeCollector {
       }
     }
     std::erase_if(writes_, [this](const Write& write) { return is_beyond_limit(write.get_position()); });
+    kept_bytes_ = 0;
+    for (const Write& write : writes_) kept_bytes_ += write.count_bytes();
   }
 
   const WriteScan& scan_;
   const std::size_t max_bytes_;
   std::vector<Write> writes_;
+  std::size_t kept_bytes_ = 0;                            // Of writes_.
   std::optional<std::pair<std::string, Version>> limit_;  // The first write that is omitted.
   std::size_t layer_bytes_ = 0;
   std::optional<Delta> previous_delta_;

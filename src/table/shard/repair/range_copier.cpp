@@ -45,6 +45,12 @@ void RangeCopier::restart_copying(ShardWriter* writer) {
   timer_->start(Duration::zero());
 }
 
+void RangeCopier::restart_range(const KeyRange& range) {
+  std::erase_if(jobs_,
+                [&](const Job& job) { return job.remaining.begin < range.end && range.begin < job.remaining.end; });
+  timer_->start(Duration::zero());
+}
+
 void RangeCopier::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   if (is_paused) jobs_.clear();

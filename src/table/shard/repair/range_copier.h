@@ -22,6 +22,8 @@ class RangeCopier {
   // change of the assigned or the missing ranges. A null `writer` discards all transfers, and must precede a gap or
   // another writer. Allowed inside a handler.
   void restart_copying(ShardWriter* writer);
+  // Discards the transfers of the missing ranges that overlap `range`.
+  void restart_range(const KeyRange& range);
   // A paused copier has no transfers.
   void set_paused(bool is_paused);
   // Must follow each ShardWriter::apply_records.
