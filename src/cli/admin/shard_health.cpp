@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "protocol/conversions.h"
 #include "protocol/lost_ranges.h"
 
@@ -54,6 +56,47 @@ void add_connection_problems(const ClusterState& state, std::vector<Problem>& pr
     problems.push_back(
         {ProblemKind::degraded, "",
          fmt::format("table {} runs, but node(s) {} cannot connect to it", name, fmt::join(addresses, ", "))});
+  }
+}
+
+// Returns the lowest version at which `status` serves the whole shard, which it holds.
+Version find_oldest_version(const proto::ShardStatus& status, const KeyRange& range) {
+  Version version = 0;
+  auto report = std::partition_point(status.shards().begin(), status.shards().end(),
+                                     [&](const proto::ShardReport& entry) { return entry.end() <= range.begin; });
+  for (; report != status.shards().end() && report->begin() < range.end; ++report) {
+    version = std::max<Version>(version, report->readable_from());
+  }
+  return version;
+}
+
+// A replaced disk copies old versions from any replica that has them, so only the last such replica is irreplaceable.
+void add_snapshot_problems(const ClusterState& state, std::vector<Problem>& problems) {
+  std::set<Version> pinned_versions;
+  Version gc_watermark = 0;
+  for (const auto& [name, table] : state.tables) {
+    if (!table.shard) continue;
+    gc_watermark = std::max<Version>(gc_watermark, table.shard->gc_watermark());
+    for (const proto::PinReport& pin : table.shard->pins()) pinned_versions.insert(pin.version());
+  }
+  std::map<std::string, int> shard_counts;  // By the name of that replica.
+  for (int index = 0; index < state.topology.shards_size() && !pinned_versions.empty(); ++index) {
+    std::vector<std::pair<Version, std::string>> replicas;
+    for (const std::string& name : list_readable_replicas(state, index)) {
+      replicas.emplace_back(find_oldest_version(*state.tables.at(name).shard, get_shard_range(state.topology, index)),
+                            name);
+    }
+    if (replicas.size() < 2) continue;
+    std::ranges::sort(replicas);
+    const auto pin = pinned_versions.lower_bound(std::max(replicas[0].first, gc_watermark));
+    if (pin != pinned_versions.end() && *pin < replicas[1].first) ++shard_counts[replicas[0].second];
+  }
+  for (const auto& [name, shard_count] : shard_counts) {
+    problems.push_back(
+        {ProblemKind::degraded, "",
+         fmt::format(
+             "only table {} holds the version of an open snapshot for {} shard(s), until that snapshot is closed", name,
+             shard_count)});
   }
 }
 
@@ -119,6 +162,7 @@ void add_range_problems(const ClusterState& state, std::vector<Problem>& problem
                      readable_count == 1 ? "a single copy" : fmt::format("{} copies", readable_count))});
   }
   add_connection_problems(state, problems);
+  add_snapshot_problems(state, problems);
   for (const KeyRange& range : list_lost_ranges(state.topology)) {
     const std::string message = make_lost_range_error(range).message;
     problems.push_back(

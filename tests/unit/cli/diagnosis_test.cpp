@@ -40,6 +40,17 @@ TEST(DiagnosisTest, ReportsNoProblemForHealthyCluster) {
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 2);
 }
 
+// `wait` must not return, or the operator may replace the disk of "c" too.
+TEST(DiagnosisTest, ReportsHistoryOnOneReplica) {
+  ClusterState state = make_healthy_state();
+  state.tables["a"].shard->add_pins()->set_version(5);
+  state.tables["a"].shard->mutable_shards(0)->set_readable_from(6);
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
+  state.tables["b"].shard->mutable_shards(0)->set_readable_from(9);
+  ASSERT_EQ(list_problems(state).size(), 1);
+  EXPECT_THAT(list_problems(state).front(), HasSubstr("only table c holds the version of an open snapshot"));
+}
+
 TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
   ClusterState state = make_healthy_state();
   auto& counters = *state.nodes["node:1"]->mutable_counters();
