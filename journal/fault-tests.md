@@ -500,3 +500,33 @@ Planted errors (2c258527): with unvalidated reads the checker reported 298 unser
 
 Not checked: 60,000 commits/s, 40 nodes, 2 million actors and 3 TB; latency and copy-size goals; the brief's three failures at scale; loss of unsynced writes; full disks, failed file operations and clock steps;
 watches, the change feed's API, `delete_client`, TLS and S3; a standby cluster under faults; the Node.js, C# and asyncio clients; the packages.
+
+## Review of the test changes of 0.3.0
+
+This review is model-labelled. Its model wrote none of the changes, and made the repairs named here.
+
+| Change | Verdict |
+| --- | --- |
+| c24befe7, cbbac792: fixed syncs in four relay tests | **Restored.** Each runs with fixed syncs and its old bound, and with random syncs and a bound that adds their spread of 0.5 ms. |
+| d4ff626b: 20 ms instead of 1.5 ms when a member pauses or is cut off | **Weaker**, and left so. It is the price of sending each record once. A partition between members can cause up to 12 such delays within 4 s. |
+| c700d692, 119039e4: no check of healthy leases in a seed with a fast leader's clock | **Narrowed.** Only the leases that existed while that clock was fast are exempt. 3,333 seeds pass. |
+| 77acab80: zone faults waited for two replicas with the full history | **Restored.** The wait is gone, and 1,800 seeds pass. They do not reach the open case, in which one zone fails while the rows of another still catch up: `ExpectedFailureOldVersionSurvivesZoneLossAfterOthersCopiedRows`. |
+| bac7ad0a: a TTL of 3 s in the test that kills the leader | **Restored** to 1 s. The test is repeated once, and only if its process was measurably paused for over 0.5 s. |
+| bac7ad0a: longer TTLs in the tests of manual renewal, and longer timeouts in `test_record_names_a_pending_commit` | As strict. They inject no fault that a TTL must outlast, each wait keeps its ratio to the TTL, and each repeated timeout asserts that nothing was sent. |
+| f6251dc5: the importer is paused before its abort | **Restored.** The test runs both ways. The running importer is slower, so that it cannot finish first. |
+| f6251dc5: polling for the problems of a lost range | **Restored.** Both are required at once. |
+| f6251dc5: `status` waits 3 s in the tests | Kept, since a reply after 500 ms is no fault of the server. `test_status_timeout.py` uses the default, and requires that a server with missing fields is named as a problem. |
+| f6251dc5: `kill_user_shard` repeats its set-up | As strict: no assertion is repeated. |
+| 791c979d: a restore may end up to 4 commits early | **Strengthened.** A request for the last version of a batch must end exactly there. |
+| 2c30e7bd: no connection between spares | As strict, with a new control: the same predicate must match the frames to their seed. |
+| 3baba5a8: restores of earlier versions omit the queues | **Restored** by other means. The archiver reads all rows of the cluster in a quarter of its steps, and each such version must be restored exactly. |
+
+### Intermittent failures
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_status_and_metrics_explain_throttling` | By inspection: its generated client ID changes after an unknown outcome, and no row store can then supply the new ID's row. It also stopped a log replica before the previous one was verified. | It owns its ID, and waits for the verification. |
+| The tests that lose the system shard, or a standby's | By inspection: the shard could move between its selection and the kill. | All servers are in maintenance meanwhile, so none is a target of moves. |
+| Seed 1386 of the simulator | The workload deleted a client without resolving a resent commit whose first copy was never sent. | It resolves that commit. |
+| `test_damaged_level0_footer.py`, `test_initialization.py` | None: their fixed sleeps could only make them pass too early. | They wait for the rebuild, and for the connections to the seed. |
+| `chaos` with `lose-table` and with zone faults | Not reproduced: 6 and 4 runs passed with all processes on one core of a busy machine. | None |

@@ -1,8 +1,10 @@
 """Clusters in which all replicas of a shard are dead."""
 
+import contextlib
 import itertools
 import types
 
+from local_cluster import wait_until
 from test_zones import FAST_MOVES, load_rows, run_successfully
 
 MAX_SETUP_COUNT = 4
@@ -19,6 +21,30 @@ def kill_servers(cluster, names, dead_names=()):
     for table in cluster.tables:
         if table.get_option("--name") in names:
             table.stop_process()
+
+
+@contextlib.contextmanager
+def suspend_moves(cluster):
+    """Yields the shards, whose replicas do not change during the block: no shard moves to a server in maintenance."""
+
+    def list_settled_shards():
+        shards = run_successfully(cluster, "shards")
+        return None if any(shard["incoming"] for shard in shards) else shards
+
+    names = [table.get_option("--name") for table in cluster.tables if table.is_running()]
+    for name in names:
+        run_successfully(cluster, "maintenance", name, "--duration", 3600)
+    yield wait_until(list_settled_shards, "the end of the moves", timeout=120)
+    for name in names:
+        run_successfully(cluster, "maintenance", name, "--duration", 0)
+
+
+def kill_shard_replicas(cluster, select_shard=lambda shards: shards[-1], dead_names=()):
+    """Returns the shard that `select_shard` has selected. By default that is the last one, which has system rows."""
+    with suspend_moves(cluster) as shards:
+        shard = select_shard(shards)
+        kill_servers(cluster, shard["replicas"], dead_names)
+    return shard
 
 
 def find_user_shard(shards):

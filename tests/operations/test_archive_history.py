@@ -14,8 +14,7 @@ from archive_support import scan_backup, start_archiver, wait_for_version
 from process_support import run_binary
 from test_archive import commit_rows, run_failing_backup
 from test_backup import require_failure, require_success
-from test_lost_shard_restore import lose_servers
-from test_zones import run_successfully
+from test_lost_shard_restore import lose_shard
 
 
 def write_rows(cluster, prefix, row_count):
@@ -116,7 +115,7 @@ def test_abandoned_history_is_refused_and_a_reboot_is_not(start_cluster, tmp_pat
     for target in (archive, backup):
         assert "has abandoned" in require_failure(cluster, "restore", target, "--prefix", "first/", "--yes")
     cluster.wait_until_healthy(needs_history=False)
-    lose_servers(cluster, run_successfully(cluster, "shards")[-1]["replicas"])
+    lose_shard(cluster)
     for target in (archive, backup):
         assert "has abandoned" in require_failure(cluster, "restore", target, "--lost-shards", "--force")
     (restored,) = require_success(cluster, "restore", tmp_path / "early", "--lost-shards")["ranges"]

@@ -5,7 +5,6 @@ import tillerkv
 from archive_support import start_archiver
 from lost_shard_support import kill_user_shard
 from test_backup import require_failure
-from test_health import wait_for_problem
 from test_standby_cluster import follow_until_report, wait_until_replayed
 from test_zones import KEYS, read_rows, run_command, run_successfully, write_row
 
@@ -14,7 +13,7 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     setup = kill_user_shard(start_cluster, tmp_path)
     cluster, rows, shard, lost_key = setup.cluster, setup.rows, setup.shard, setup.key
     range_text = f'no readable replica: ["{shard["begin"]}", '
-    wait_for_problem(cluster, range_text)
+    assert any(range_text in problem for problem in cluster.get_status()["problems"])
 
     results = [run_successfully(cluster, "drain", name, "--force")[0] for name in shard["replicas"]]
     assert [result["is_complete"] for result in results] == [False, False, True]
@@ -23,7 +22,7 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     with pytest.raises(tillerkv.RangeLostError):
         read_rows(cluster, [lost_key])
     write_row(cluster, b"written-later")
-    wait_for_problem(cluster, "are lost")
+    assert any("are lost" in problem for problem in cluster.get_status()["problems"])
 
     lost_ranges = run_successfully(cluster, "backup", tmp_path / "rest")[0]["lost_ranges"]
     lost_keys = {key for key in KEYS for lost in lost_ranges if lost["begin"] <= key.decode() < lost["end"]}

@@ -6,7 +6,7 @@ import pytest
 import tillerkv
 from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
-from lost_shard_support import find_user_shard, kill_servers, kill_user_shard
+from lost_shard_support import find_user_shard, kill_shard_replicas, kill_user_shard
 from restore_support import SHORT_LOG, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success
 from test_import import generate_rows, write_file
@@ -19,9 +19,10 @@ def declare_disks_lost(cluster, names):
         run_successfully(cluster, "drain", name, "--force")
 
 
-def lose_servers(cluster, names):
-    kill_servers(cluster, names)
-    declare_disks_lost(cluster, names)
+def lose_shard(cluster, **options):
+    shard = kill_shard_replicas(cluster, **options)
+    declare_disks_lost(cluster, shard["replicas"])
+    return shard
 
 
 def test_user_and_system_rows_return_from_archive_and_live_log(start_cluster, tmp_path):
@@ -33,7 +34,7 @@ def test_user_and_system_rows_return_from_archive_and_live_log(start_cluster, tm
             wait_for_version(archive, workload.wait_for_commits())
         workload.wait_for_commits()
     assert require_success(cluster, "restore", archive, "--lost-shards")["ranges"] == []
-    lose_servers(cluster, run_successfully(cluster, "shards")[-1]["replicas"])
+    lose_shard(cluster)
 
     require_success(start_cluster(), "backup", tmp_path / "other")
     assert "another cluster" in require_failure(cluster, "restore", tmp_path / "other", "--lost-shards", "--force")
@@ -47,7 +48,7 @@ def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):
     cluster = start_cluster("--tables", 6, *SHORT_LOG)
     require_success(cluster, "backup", tmp_path / "backup")
     trim_log(cluster, require_success(cluster, "set", "key", "value")["version"])
-    lose_servers(cluster, run_successfully(cluster, "shards")[-1]["replicas"])
+    lose_shard(cluster)
     assert "full restore" in require_failure(cluster, "restore", tmp_path / "backup", "--lost-shards", "--force")
 
     target = start_cluster()
@@ -109,9 +110,7 @@ def test_range_that_backup_lacks_does_not_block_other_lost_ranges(start_cluster,
     wait_until(have_moves_ended, "the end of the moves", timeout=300)
     lacked_ranges = require_success(cluster, "backup", backup)["lost_ranges"]
     require_success(cluster, "set", "zone", "later")
-    names = run_successfully(cluster, "shards")[-1]["replicas"]
-    kill_servers(cluster, names, dead_names)
-    declare_disks_lost(cluster, names)
+    lose_shard(cluster, dead_names=dead_names)
 
     assert "no restorable version" in require_failure(cluster, "restore", backup, "--lost-shards")
     require_success(cluster, "set", "zone/writable", "")
@@ -127,10 +126,8 @@ def test_follower_refills_lost_range_of_standby_cluster_before_promotion(start_c
         path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 2500, 10_000))
         require_success(source, "import", "--prefix", "p/", path)
         wait_until_replayed(source, standby)
-        shards = run_successfully(standby, "shards")
-        shard = shards[-1] if has_system_rows else find_user_shard(shards)
         follower.process.send_signal(signal.SIGSTOP)
-        lose_servers(standby, shard["replicas"])
+        shard = lose_shard(standby) if has_system_rows else lose_shard(standby, select_shard=find_user_shard)
         wait_for_version(archive, require_success(source, "set", shard["begin"] + "/later", "value")["version"])
         follower.process.send_signal(signal.SIGCONT)
         require_success(standby, "promote", "--timeout", 240)

@@ -1,6 +1,7 @@
 """Metrics, health checks, alert rules and diagnosis against real clusters. `./test pytest` provides Prometheus."""
 
 import contextlib
+import itertools
 import json
 import pathlib
 import re
@@ -148,8 +149,8 @@ def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, tmp_path
     wait_for_readiness(cluster.nodes[0], 200)
 
 
-def test_status_and_metrics_explain_throttling(start_cluster):
-    cluster = start_cluster("--metrics")
+def test_status_and_metrics_explain_throttling(start_cluster, client_id):
+    cluster, sequences = start_cluster("--metrics"), itertools.count(1)
     # A file instead of a directory makes the row store fail while the log still works.
     row_paths = [
         pathlib.Path(cluster.tables[0].data_dir, "rows"),
@@ -165,18 +166,23 @@ def test_status_and_metrics_explain_throttling(start_cluster):
         table.start_if_stopped()
         wait_until(lambda: "cannot apply records" in wait_for_readiness(table, 503), "the error of the row store")
         assert get_metrics(table)["tillerkv_shard_store_error"] == 1
+        wait_until(lambda: cluster.get_status()["tolerated_failures"]["log_replicas"] == 1, "the log's verification")
 
     def write_and_find_reason():
         transaction = db.begin()
         for index in range(4):
             transaction.set(b"%d" % index, bytes(1 << 20))
         with contextlib.suppress(tillerkv.UnknownOutcomeError, tillerkv.NoLeaderError, tillerkv.OverloadedError):
-            transaction.commit(timeout=1)
+            transaction.commit(client_id, next(sequences), timeout=1)
         return next((text for text in cluster.get_status()["problems"] if "throttled" in text), None)
 
     with tillerkv.connect(cluster.addresses) as db:
         # Without a cached row for this client, the leader would append nothing, and report that it cannot read rows.
-        db.run(lambda transaction: transaction.set(b"key", b""))
+        # The standbys replay that row too. A generated ID would change after an unknown outcome.
+        cluster.wait_until_healthy()
+        first_transaction = db.begin()
+        first_transaction.set(b"key", b"")
+        first_transaction.commit(client_id, next(sequences))
         for table, path in zip(cluster.tables, row_paths):
             break_row_store(table, path)
         reason = wait_until(write_and_find_reason, "throttling")

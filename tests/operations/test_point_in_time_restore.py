@@ -43,12 +43,28 @@ def history(start_shared_cluster, tmp_path_factory):
 @pytest.mark.parametrize("seed", range(3))
 def test_full_restore_equals_model_at_end_of_batch(history, start_cluster, seed):
     version = random.Random(seed).choice(history.versions)
+    # The archive differs in each run, so a failure is repeated from its files, and not from the seed.
+    print(f"restore {history.archive} --version {version}")
     target = start_cluster()
     result = require_success(target, "restore", history.archive, "--version", version)
     assert result["backup_version"] <= version
     # A batch has at most one commit of each of the four writers.
     assert sum(result["backup_version"] < committed <= version for committed in history.workload.commits) <= 4
     history.workload.check_cluster(target, result["backup_version"])
+    # That version ends a batch, so a request for it must not end a batch earlier.
+    exact_result = require_success(start_cluster(), "restore", history.archive, "--version", result["backup_version"])
+    assert exact_result["backup_version"] == result["backup_version"]
+
+
+def test_full_restore_ends_exactly_at_last_version_of_batch(start_cluster, tmp_path):
+    source, target, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with tillerkv.connect(source.addresses) as db, start_archiver(source, archive):
+        wait_for_version(archive, commit_rows(db, {b"key": b"initial"}))
+        # Each commit is alone in its batch.
+        versions = [commit_rows(db, {b"key": b"%d" % index}) for index in range(3)]
+        wait_for_version(archive, versions[-1])
+    assert require_success(target, "restore", archive, "--version", versions[1])["backup_version"] == versions[1]
+    assert read_rows(target) == [(b"key", b"1")]
 
 
 def test_prefix_restore_equals_model_at_any_version(history, start_cluster):
