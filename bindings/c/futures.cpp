@@ -71,6 +71,7 @@ void Completion::complete_as_cancelled() {
 }
 
 bool Completion::request_notification(std::shared_ptr<Notifier> notifier, std::uint64_t token) {
+  if (is_inherited()) return false;
   const std::lock_guard lock(mutex_);
   if (is_complete_) return false;
   notifier_ = std::move(notifier);
@@ -79,11 +80,13 @@ bool Completion::request_notification(std::shared_ptr<Notifier> notifier, std::u
 }
 
 void Completion::wait_until_complete() {
+  if (is_inherited()) return;
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [this] { return is_complete(); });
 }
 
 void Completion::build_result(ResultBuilder& builder) {
+  if (!is_complete_) return builder.set_error(detail::make_fork_error());
   unseen_error_.reset();
   build_result_(builder);
 }
@@ -105,7 +108,7 @@ tillerkv_bytes tillerkv_get_error_name(uint32_t code) {
 void tillerkv_free_error(tillerkv_error* error) { delete static_cast<OwnedError*>(error); }
 
 const tillerkv_result* tillerkv_get_result(tillerkv_future* future) {
-  if (!future->completion->is_complete()) return nullptr;
+  if (!future->completion->is_complete() && !future->completion->is_inherited()) return nullptr;
   std::call_once(future->build_flag, [future] {
     future->completion->build_result(future->builder);
     if (const auto transaction = std::exchange(future->reading_transaction, std::nullopt)) {
@@ -123,13 +126,16 @@ const tillerkv_result* tillerkv_wait_for_result(tillerkv_future* future) {
 }
 
 void tillerkv_cancel_future(tillerkv_future* future) {
-  if (future->completion->is_complete()) return;
+  if (future->completion->is_complete() || future->completion->is_inherited()) return;
   if (future->cancel_operation) return future->cancel_operation();
   future->completion->complete_as_cancelled();
 }
 
 void tillerkv_free_future(tillerkv_future* future) {
-  if (future != nullptr && future->is_cancelled_when_freed) tillerkv_cancel_future(future);
+  if (future == nullptr) return;
+  if (future->is_cancelled_when_freed) tillerkv_cancel_future(future);
+  // Never destroyed: its result belongs to the parent process, whose threads may have been waiting for it at the fork.
+  if (future->completion->is_inherited()) future->completion->self_reference = future->completion;
   delete future;
 }
 

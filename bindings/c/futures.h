@@ -79,11 +79,17 @@ class Completion {
   void set_unseen_error(const Error& error) { unseen_error_ = std::make_unique<Error>(error); }
   bool request_notification(std::shared_ptr<Notifier> notifier, std::uint64_t token);
   bool is_complete() const { return is_complete_; }
+  // True in a forked child, which lacks the thread that completes the future, and may have inherited a locked mutex.
+  bool is_inherited() const { return initial_fork_count_ != detail::fork_count; }
   void wait_until_complete();
-  // Requires is_complete. Call at most once.
+  // Requires is_complete or is_inherited. Call at most once.
   void build_result(ResultBuilder& builder);
 
+  // If set, prevents the destruction.
+  std::shared_ptr<Completion> self_reference;
+
  private:
+  const std::uint32_t initial_fork_count_ = detail::fork_count;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::atomic<bool> is_complete_ = false;

@@ -147,10 +147,21 @@ tillerkv_future* tillerkv_finish_attempt(tillerkv_handle attempt, bool has_funct
   const auto convert = [](ResultBuilder& builder, std::optional<Transaction>& next) {
     if (next) builder.set_value(TrackedTransaction(std::move(*next)));
   };
+  const auto discard = [](const std::optional<Transaction>& next) {
+    if (!next) return;
+    detail::log_discarded_error(
+        format_error(ErrorCode::aborted, "the run needed another attempt, which nobody retrieved"));
+  };
   return start_operation<TrackedTransaction>(attempt, [&](const TrackedTransaction& object) {
-    return set_cancellation(
-        wrap_future(finish_attempt(object, has_function_failed), convert, /*logs_unseen_error=*/true),
-        [object] { object.abandon_run(); });
+    return set_cancellation(wrap_future(finish_attempt(object, has_function_failed), Handover{convert, discard},
+                                        /*logs_unseen_error=*/true),
+                            [object] { object.abandon_run(); });
+  });
+}
+
+tillerkv_future* tillerkv_wait_for_run_end(tillerkv_handle attempt) {
+  return start_operation<TrackedTransaction>(attempt, [](const Transaction& object) {
+    return set_cancellation(wrap_future(object.wait_for_run_end()), [object] { object.abandon_run(); });
   });
 }
 

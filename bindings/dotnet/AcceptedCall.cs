@@ -24,7 +24,11 @@ internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
         Action<object?> continuation, object? state, short token, ValueTaskSourceOnCompletedFlags flags)
     {
         var usesContext = flags.HasFlag(ValueTaskSourceOnCompletedFlags.UseSchedulingContext);
-        completion.ConfigureAwait(usesContext).GetAwaiter().OnCompleted(() => continuation(state));
+        completion.ConfigureAwait(usesContext).GetAwaiter().OnCompleted(() =>
+        {
+            if (call.Exception?.InnerException is { } error) ProcessExit.AddAwaiter(error, state);
+            continuation(state);
+        });
     }
 
     public T GetResult(short token)
@@ -46,6 +50,8 @@ internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
         catch (Exception error)
         {
             call ??= Task.FromException<T>(error);
+            // The caller then awaits a pending call, and so passes its task to OnCompleted.
+            await Task.CompletedTask.ConfigureAwait(ConfigureAwaitOptions.ForceYielding);
             failure = new(error);
         }
         ProcessExit.RemoveCall(counter);

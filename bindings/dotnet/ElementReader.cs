@@ -46,13 +46,8 @@ public sealed class ElementReader<T> : IAsyncEnumerable<T>, IDisposable where T 
         }
     }
 
-    public async IAsyncEnumerator<T> GetAsyncEnumerator(CancellationToken cancellationToken = default)
-    {
-        using (this)
-        {
-            while (await ReadAsync(null, cancellationToken).ConfigureAwait(false) is { } element) yield return element;
-        }
-    }
+    public IAsyncEnumerator<T> GetAsyncEnumerator(CancellationToken cancellationToken = default) =>
+        new FinalErrorEnumerator<T>(IterateElements(cancellationToken));
 
     /// <summary>Ends the elements, also for a call that is waiting.</summary>
     public void Dispose()
@@ -60,5 +55,13 @@ public sealed class ElementReader<T> : IAsyncEnumerable<T>, IDisposable where T 
         lock (buffer.PendingReads) isDisposed = true;
         stream.Dispose();
         while (discardElement is not null && buffer.Elements.TryDequeue(out var element)) discardElement(element);
+    }
+
+    private async IAsyncEnumerator<T> IterateElements(CancellationToken cancellationToken)
+    {
+        using (this)
+        {
+            while (await ReadAsync(null, cancellationToken).ConfigureAwait(false) is { } element) yield return element;
+        }
     }
 }

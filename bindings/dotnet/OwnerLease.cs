@@ -27,5 +27,6 @@ public sealed class OwnerLease : IAsyncDisposable
     /// <summary>Waits for the earlier calls of its sessions, and then ends the lease.</summary>
     public Task CloseAsync(TimeSpan? timeout = null) => tillerkv_close_lease(Handle, timeout).TakeClosingAsync();
 
-    public ValueTask DisposeAsync() => new(CloseAsync());
+    /// <summary>Closes it, and writes an error of that to standard error instead of throwing it.</summary>
+    public ValueTask DisposeAsync() => ProcessExit.LogDisposalError(CloseAsync(), "lease");
 }

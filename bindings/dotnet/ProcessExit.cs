@@ -18,6 +18,7 @@ internal static class ProcessExit
     private static readonly ConditionalWeakTable<Database, object?> Databases = [];
     // The errors of accepted calls, which may end in a task of the application. Each value refers to its key.
     private static readonly ConditionalWeakTable<Exception, WeakReference> CallErrors = [];
+    private static readonly ConditionalWeakTable<Exception, WeakReference<Task>[]> TasksByError = [];
     private static readonly ConditionalWeakTable<Exception, object?> LoggedErrors = [];
     private static readonly ConcurrentDictionary<object, Exception> UnseenErrors = [];
     private static readonly CallCounter PendingCalls = new();
@@ -54,8 +55,25 @@ internal static class ProcessExit
         counter.AddCalls(-1);
     }
 
+    /// <summary>Call before <paramref name="awaiter"/> continues with the error of a call.</summary>
+    public static void AddAwaiter(Exception error, object? awaiter) =>
+        TasksByError.AddOrUpdate(error, AwaitingTasks.ListTasks(awaiter));
+
     public static void LogError(string context, Exception error) =>
         Console.Error.WriteLine($"tillerkv: {context}: {error.ToString().ReplaceLineEndings("\n  ")}");
+
+    /// <summary>An exception would replace that of the block, which may identify a pending commit.</summary>
+    public static async ValueTask LogDisposalError(Task closing, string objectName)
+    {
+        try
+        {
+            await closing.ConfigureAwait(false);
+        }
+        catch (TillerKvException error)
+        {
+            LogError($"the disposal of a {objectName} failed", error);
+        }
+    }
 
     // The handler of Ctrl-C and a finalizer can find the same error. Neither returns before it has been written.
     private static void LogErrorOnce(string context, Exception error)
@@ -93,6 +111,10 @@ internal static class ProcessExit
         }
     }
 
+    private static IEnumerable<Exception> ListErrorsOfReachableTasks() => TasksByError
+        .Where(entry => entry.Value.Any(task => AwaitingTasks.HasUnobservedError(task, entry.Key)))
+        .Select(entry => entry.Key);
+
     private static TimeoutException CreateUnfinishedError(CallCounter calls) =>
         new($"{calls.Count} calls have not ended");
 
@@ -107,6 +129,7 @@ internal static class ProcessExit
             LogError("Ctrl-C left calls unfinished", CreateUnfinishedError(earlierCalls));
         }
         foreach (var error in UnseenErrors.Values) LogErrorOnce("at Ctrl-C, nobody has awaited a failed call", error);
+        foreach (var error in ListErrorsOfReachableTasks()) LogErrorOnce("at Ctrl-C, nobody has awaited a task", error);
         ReportFailedTasks();
     }
 
@@ -120,6 +143,7 @@ internal static class ProcessExit
         }
         foreach (var key in UnseenErrors.Keys) ReportIfUnseen(key);
         ReportFailedTasks();
+        foreach (var error in ListErrorsOfReachableTasks()) ReportFailedTask(error);
         if (Volatile.Read(ref reportCount) > 0 && Environment.ExitCode == 0) Environment.ExitCode = 1;
     }
 

@@ -42,8 +42,12 @@ public class Reader
     /// <summary>
     /// Yields rows in bounded memory. They may lack the writes that follow the start of the enumeration.
     /// </summary>
-    public async IAsyncEnumerable<Row> IterateRangeAsync(
-        KeyRange range, bool reverse = false, [EnumeratorCancellation] CancellationToken cancellationToken = default)
+    public IAsyncEnumerable<Row> IterateRangeAsync(
+        KeyRange range, bool reverse = false, CancellationToken cancellationToken = default) =>
+        new FinalErrorEnumerable<Row>(IterateRows(range, reverse, cancellationToken));
+
+    private async IAsyncEnumerable<Row> IterateRows(
+        KeyRange range, bool reverse, [EnumeratorCancellation] CancellationToken cancellationToken)
     {
         var reader = Core.BeginCall(range.Begin, range.End);
         using var pages = tillerkv_iterate_range(reader, range.Begin, range.End, reverse, IsSnapshot).TakeHandle();

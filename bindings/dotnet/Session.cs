@@ -35,5 +35,6 @@ public sealed class Session : TransactionSource, IAsyncDisposable
     /// <remarks>After a timeout, the closing continues in the background.</remarks>
     public Task CloseAsync(TimeSpan? timeout = null) => tillerkv_close_session(Handle, timeout).TakeClosingAsync();
 
-    public ValueTask DisposeAsync() => new(CloseAsync());
+    /// <summary>Closes it, and writes an error of that to standard error instead of throwing it.</summary>
+    public ValueTask DisposeAsync() => ProcessExit.LogDisposalError(CloseAsync(), "session");
 }

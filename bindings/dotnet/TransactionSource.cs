@@ -6,6 +6,9 @@ namespace TillerKv;
 /// <summary>The operations that <see cref="Database"/> and <see cref="Session"/> share.</summary>
 public abstract class TransactionSource
 {
+    // Most functions return sooner, and so save the operation that reports the end of their run.
+    private static readonly TimeSpan RunEndDelay = TimeSpan.FromMilliseconds(10);
+
     private readonly bool isCached;
 
     private protected TransactionSource(NativeHandle handle, bool isCached) =>
@@ -66,7 +69,7 @@ public abstract class TransactionSource
     /// <summary>Runs the handler for each message that is due, and removes the message in the same commit.</summary>
     /// <remarks>
     /// The handler's exceptions are written to standard error. The call ends after a close or a cancellation, once the
-    /// running handlers have finished.
+    /// running handlers have finished or timed out.
     /// </remarks>
     public async Task ConsumeAsync(
         Bytes queue, Func<Transaction, Message, Task> handler, ConsumeOptions? options = null,
@@ -91,6 +94,7 @@ public abstract class TransactionSource
     private static async Task<bool> AwaitFunction(Task task)
     {
         await task.ConfigureAwait(false);
+        DeferredWork.CheckTask(task);
         return true;
     }
 
@@ -101,11 +105,7 @@ public abstract class TransactionSource
     private AcceptedCall<T> StartRun<T>(
         Func<Transaction, Task<T>> function, TimeSpan? timeout, RunRecord? record, CancellationToken cancellationToken)
     {
-        if (ResultType<T>.IsAsynchronous)
-        {
-            throw new ArgumentException(
-                $"the result, a {typeof(T)}, would continue after the commit: await it", nameof(function));
-        }
+        if (ResultType<T>.IsAsynchronous) throw DeferredWork.CreateError(typeof(T), "await it");
         return new(Owner, () => RunAttempts(function, timeout, record, cancellationToken));
     }
 
@@ -124,7 +124,10 @@ public abstract class TransactionSource
             ExceptionDispatchInfo? failure = null;
             try
             {
-                result = await CallWithoutContext(function, tx).ConfigureAwait(false);
+                var call = CallWithoutContext(function, tx);
+                if (!call.IsCompleted) await WaitForFunction(call, attempt, run).ConfigureAwait(false);
+                result = await call.ConfigureAwait(false);
+                if (ResultType<T>.CanHoldWork && result is not null) DeferredWork.CheckResult(result, tx.Core);
                 tx.Core.RecordFunctionSuccess();
             }
             catch (Exception error)
@@ -147,6 +150,29 @@ public abstract class TransactionSource
         return Notifier.CallAndDeliver(() => tillerkv_finish_attempt(attempt, hasFailed));
     }
 
+    // Throws the error of the run if that ends first, as at its timeout. The function's later calls then fail.
+    private static async Task WaitForFunction(Task call, NativeHandle attempt, RunState run)
+    {
+        await call.WaitAsync(RunEndDelay, run.Token).ConfigureAwait(ConfigureAwaitOptions.SuppressThrowing);
+        if (call.IsCompleted) return;
+        run.End ??= WaitForRunEnd(attempt, run.Token);
+        if (await Task.WhenAny(call, run.End).ConfigureAwait(false) == call) return;
+        (await run.End.ConfigureAwait(false))?.Throw();
+    }
+
+    private static async Task<ExceptionDispatchInfo?> WaitForRunEnd(NativeHandle attempt, CancellationToken token)
+    {
+        try
+        {
+            await tillerkv_wait_for_run_end(attempt).TakeNumberAsync(token).ConfigureAwait(false);
+            return null;
+        }
+        catch (Exception error)
+        {
+            return ExceptionDispatchInfo.Capture(error);
+        }
+    }
+
     // A first attempt may start on the caller's thread, which Dispose or the exit may later block.
     private static Task<T> CallWithoutContext<T>(Func<Transaction, Task<T>> function, Transaction tx)
     {
@@ -154,7 +180,10 @@ public abstract class TransactionSource
         SynchronizationContext.SetSynchronizationContext(null);
         try
         {
-            return function(tx);
+            if (TaskScheduler.Current == TaskScheduler.Default) return function(tx);
+            var start = new Task<Task<T>>(() => function(tx), TaskCreationOptions.DenyChildAttach);
+            start.RunSynchronously(TaskScheduler.Default);
+            return start.GetAwaiter().GetResult();
         }
         finally
         {
@@ -169,7 +198,7 @@ public abstract class TransactionSource
         {
             var taking = tillerkv_take_message(consumer, tx.Core.Handle, claim);
             var messages = await taking.TakeResultAsync(CopyMessages, CancellationToken.None).ConfigureAwait(false);
-            foreach (var message in messages) await handler(tx, message).ConfigureAwait(false);
+            foreach (var message in messages) await AwaitFunction(handler(tx, message)).ConfigureAwait(false);
             return true;
         }
         try
@@ -188,11 +217,7 @@ public abstract class TransactionSource
 
     private static class ResultType<T>
     {
-        public static readonly bool IsAsynchronous = ContainsAwaitable(typeof(T));
-
-        private static bool ContainsAwaitable(Type type) =>
-            type.GetMember("GetAwaiter").Length + type.GetMember("GetAsyncEnumerator").Length > 0
-            || (type.IsArray && ContainsAwaitable(type.GetElementType()!))
-            || (!type.IsSubclassOf(typeof(Delegate)) && type.GenericTypeArguments.Any(ContainsAwaitable));
+        public static readonly bool IsAsynchronous = DeferredWork.IsAsynchronous(typeof(T));
+        public static readonly bool CanHoldWork = DeferredWork.CanHoldWork(typeof(T));
     }
 }

@@ -6,7 +6,9 @@ import "C"
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
+	"runtime/debug"
 	"time"
 )
 
@@ -44,6 +46,7 @@ type Message struct {
 }
 
 // A Handler's writes commit together with the removal of its message. ctx ends at the timeout of the attempt.
+// A panic fails the attempt, as an error does.
 type Handler func(ctx context.Context, tx *Transaction, message Message) error
 
 // ConsumeOptions are the options of Consume.
@@ -77,7 +80,7 @@ func (s *source) Consume(ctx context.Context, queue []byte, handler Handler, opt
 		}
 		results := make(chan error)
 		for _, claim := range claims {
-			go func(claim []byte) { results <- s.handleClaim(consumer, claim, handler, timeout) }(claim)
+			go s.handleClaim(consumer, claim, handler, timeout, results)
 		}
 		for range claims {
 			if claimError := <-results; claimError != nil {
@@ -95,10 +98,19 @@ var getMessages = convertEach(func(native C.tillerkv_message) Message {
 	return Message{copyBytes(native.value), copyBytes(native.message_id), uint32(native.attempt_count)}
 })
 
-func (s *source) handleClaim(consumer *handle, claim []byte, handler Handler, timeout time.Duration) error {
+// handleClaim sends one value to results, also if handler panics or ends the goroutine.
+func (s *source) handleClaim(consumer *handle, claim []byte, handler Handler, timeout time.Duration, results chan<- error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	err := s.Run(ctx, func(tx *Transaction) error {
+	err := errors.New("it called runtime.Goexit")
+	defer func() {
+		// The caller of Consume could not recover a panic of this goroutine.
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+		results <- releaseFailedClaim(consumer, claim, err)
+	}()
+	err = s.Run(ctx, func(tx *Transaction) error {
 		messages, err := awaitRead(ctx, tx.handle, getMessages, func() future {
 			return C.tillerkv_take_message(consumer.id, tx.id, viewBytes(claim))
 		})
@@ -107,6 +119,9 @@ func (s *source) handleClaim(consumer *handle, claim []byte, handler Handler, ti
 		}
 		return handler(ctx, tx, messages[0])
 	})
+}
+
+func releaseFailedClaim(consumer *handle, claim []byte, err error) error {
 	if err == nil {
 		return nil
 	}

@@ -110,7 +110,8 @@ typedef struct {
   size_t element_count;
 } tillerkv_result;
 
-// Returns NULL while the operation is in progress.
+// Returns NULL while the operation is in progress. In a forked child, an inherited operation fails with
+// TILLERKV_CLOSED.
 const tillerkv_result* tillerkv_get_result(tillerkv_future* future);
 const tillerkv_result* tillerkv_wait_for_result(tillerkv_future* future);
 // Asks the operation to end early with TILLERKV_CANCELLED. Retrieve the result afterwards: it may still be a success,
@@ -123,7 +124,7 @@ void tillerkv_cancel_future(tillerkv_future* future);
 // batch returns to its stream.
 void tillerkv_free_future(tillerkv_future* future);
 
-// Reports completed futures to an event loop.
+// Reports completed futures to an event loop. A forked child must create its own.
 typedef struct tillerkv_notifier tillerkv_notifier;
 
 // Returns NULL and sets errno if the process cannot get a descriptor.
@@ -266,8 +267,11 @@ tillerkv_error* tillerkv_run(tillerkv_handle source, tillerkv_transaction_functi
 // order, and yields the transaction of the first attempt when the function may start.
 tillerkv_future* tillerkv_begin_run(tillerkv_handle source, tillerkv_handle record, tillerkv_timeout timeout);
 // Yields the transaction of the next attempt, or 0 if the function's own result is final. Cancels the watches of
-// `attempt` unless it has committed.
+// `attempt` unless it has committed. Freeing the future with an unretrieved next attempt fails the run.
 tillerkv_future* tillerkv_finish_attempt(tillerkv_handle attempt, bool has_function_failed);
+// Completes when the run ends, with the error of its last step, also while its function is running, as at the timeout.
+// Call at most once for a run, on any attempt. Cancelling the future cancels the run.
+tillerkv_future* tillerkv_wait_for_run_end(tillerkv_handle attempt);
 // Cancels the run while its function is running. tillerkv_finish_attempt then yields the error.
 void tillerkv_abandon_run(tillerkv_handle attempt);
 

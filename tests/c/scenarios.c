@@ -4,7 +4,9 @@
 #include <assert.h>
 #include <poll.h>
 #include <string.h>
+#include <sys/wait.h>
 #include <tillerkv/tillerkv_c.h>
+#include <unistd.h>
 
 static tillerkv_bytes view_text(const char* text) { return (tillerkv_bytes){text, strlen(text)}; }
 
@@ -114,6 +116,37 @@ static void check_unretrieved_claim_and_cancelled_revocation(tillerkv_handle db)
   tillerkv_free_future(opening);
 }
 
+// The attempt conflicts, and nobody retrieves the next one.
+static void discard_next_attempt(tillerkv_handle db) {
+  const tillerkv_handle attempt = take_number(tillerkv_begin_run(db, 0, 0));
+  take_number(tillerkv_get(attempt, view_text("contended"), false));
+  assert(add_one(attempt, NULL));
+  const tillerkv_handle other = take_number(tillerkv_begin(db, false, 0));
+  assert(tillerkv_set(other, view_text("contended"), view_text("")) == NULL);
+  take_number(tillerkv_commit(other, NULL, 0));
+  free_completed_future(tillerkv_finish_attempt(attempt, false));
+  tillerkv_release_handle(other);
+  tillerkv_release_handle(attempt);
+}
+
+static void check_inherited_future(tillerkv_handle db) {
+  const tillerkv_handle tx = take_number(tillerkv_begin(db, false, 0));
+  tillerkv_future* watch = tillerkv_watch(tx, view_text("unchanged"), 0);
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    alarm(60);
+    assert(!tillerkv_request_notification(watch, tillerkv_create_notifier(), 1));
+    tillerkv_cancel_future(watch);
+    expect_failed_future(watch, TILLERKV_CLOSED);
+    _exit(0);
+  }
+  int status = -1;
+  assert(waitpid(child_id, &status, 0) == child_id && status == 0);
+  assert(tillerkv_get_result(watch) == NULL);
+  tillerkv_free_future(watch);
+  tillerkv_release_handle(tx);
+}
+
 // The exit must finish these commits, and report the one that fails.
 static void discard_commits(tillerkv_handle db) {
   for (int index = 0; index < 21; ++index) {
@@ -134,6 +167,8 @@ int main(int argc, char** argv) {
   check_malformed_tuples();
   check_unretrieved_batch(db);
   check_unretrieved_claim_and_cancelled_revocation(db);
+  discard_next_attempt(db);
+  check_inherited_future(db);
   discard_commits(db);
   return 0;
 }

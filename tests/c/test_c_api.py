@@ -16,6 +16,7 @@ def test_scenarios_leak_nothing_and_the_exit_finishes_their_commits(db, shared_c
     subprocess.run(["gcc", ROOT / "tests/c/scenarios.c", *options, "-o", program], check=True)
     result = subprocess.run([program, shared_cluster.addresses], capture_output=True, timeout=TIMEOUT_SECONDS)
     assert (result.returncode, result.stderr.count(b"unseen reason")) == (0, 1), result.stderr
+    assert result.stderr.count(b"needed another attempt") == 1, result.stderr
     assert db.snapshot().get(b"count") == (21).to_bytes(8, "little")
 
 

@@ -9,6 +9,7 @@ using System.Runtime.InteropServices;
 internal sealed class Scenarios(string addresses)
 {
     private static readonly TaskCompletionSource Interrupt = new(TaskCreationOptions.RunContinuationsAsynchronously);
+    private static readonly List<Task> KeptTasks = [];
     private readonly Database db = Database.Connect(addresses);
 
     public async Task CancelAtRandomTimes()
@@ -59,6 +60,102 @@ internal sealed class Scenarios(string addresses)
         await ExpectError<OperationCanceledException>(
             () => db.RunAsync(addAndCancel, cancellationToken: cancellation.Token));
     }
+
+    public async Task ReturnDeferredWork()
+    {
+        static IEnumerable<int> AddLazily(Transaction tx)
+        {
+            AddOne(tx);
+            yield return 1;
+        }
+        static IEnumerable<int> QueryLazily(Transaction tx) => Enumerable.Range(0, 2).Select(_ => AddLazily(tx).Sum());
+        Task ExpectRefusal<T>(Func<Transaction, T> function) => ExpectError<ArgumentException>(
+            async () => await db.RunAsync(tx =>
+            {
+                AddOne(tx);
+                return function(tx);
+            }));
+        await ExpectRefusal(AddLazily);
+        await ExpectRefusal(QueryLazily);
+        await ExpectRefusal(tx => QueryLazily(tx).OrderBy(number => number));
+        await ExpectRefusal(tx => (object)AddLazily(tx).GetEnumerator());
+        await ExpectRefusal(tx => (Count: 1, Items: AddLazily(tx)));
+        await ExpectRefusal(tx => new { Lists = new List<IEnumerable<int>> { QueryLazily(tx) } });
+        await ExpectRefusal(tx => (object)Task.Delay(Timeout.Infinite));
+        await ExpectError<ArgumentException>(() => db.RunAsync(Task (tx) =>
+        {
+            AddOne(tx);
+            return Task.Factory.StartNew(async () => await Interrupt.Task);
+        }));
+        var keys = await db.RunAsync(async tx =>
+        {
+            AddOne(tx);
+            return (await tx.GetRangeAsync(KeyRange.FromPrefix("count"))).Select(row => row.Key);
+        });
+        Trace.Assert(keys.Count() == 1);
+        await db.RunAsync(IEnumerable<int> (tx) => AddLazily(tx).ToList());
+    }
+
+    // A test pauses the servers after the first line of output, so that each close fails.
+    public async Task FailInsideBlocks()
+    {
+        var lease = await db.OpenLeaseAsync("scenario", new() { Ttl = TimeSpan.FromSeconds(60) });
+        var session = await db.OpenSessionAsync("scenario", new() { Lease = lease });
+        Console.WriteLine();
+        Console.ReadLine();
+        async Task FailInsideBlock(IAsyncDisposable resource) => await ExpectError<KeyNotFoundException>(async () =>
+        {
+            await using (resource) throw new KeyNotFoundException();
+        });
+        await Task.WhenAll(FailInsideBlock(session), FailInsideBlock(lease));
+        await db.CloseAsync(TimeSpan.Zero);
+    }
+
+    public async Task ContinueAfterIteratorErrors()
+    {
+        async Task ExpectRepeatedError<T>(IAsyncEnumerable<T> elements)
+        {
+            await using var enumerator = elements.GetAsyncEnumerator(new(canceled: true));
+            for (var index = 0; index < 2; ++index)
+            {
+                await ExpectError<Exception>(async () => await enumerator.MoveNextAsync());
+            }
+        }
+        await ExpectRepeatedError(db.WatchLeases());
+        using var snapshot = await db.SnapshotAsync();
+        await ExpectRepeatedError(snapshot.IterateRangeAsync(new(new byte[] { 0xff }, new byte[] { 0xff, 0xff })));
+    }
+
+    public async Task EndRunsWhileTheirFunctionsWait()
+    {
+        Task AddAndWait(Transaction tx)
+        {
+            AddOne(tx);
+            return Interrupt.Task;
+        }
+        var timeout = TimeSpan.FromMilliseconds(100);
+        foreach (var source in new TransactionSource[] { db, await OpenCachedSession(db) })
+        {
+            var error = await ExpectError<TillerKvException>(() => source.RunAsync(AddAndWait, timeout));
+            Trace.Assert(error.Code == ErrorCode.Timeout, error.Message);
+            using var cancellation = new CancellationTokenSource(timeout);
+            await ExpectError<OperationCanceledException>(
+                () => source.RunAsync(AddAndWait, TimeSpan.FromHours(1), cancellationToken: cancellation.Token));
+            await source.RunAsync(async tx =>
+            {
+                await Task.Delay(timeout);
+                AddOne(tx);
+            });
+        }
+    }
+
+    public Task DisposeOnAnExclusiveScheduler() => Task.Factory.StartNew(
+        () =>
+        {
+            for (var index = 0; index < 20; ++index) _ = db.RunAsync(ReadAndAdd);
+            db.Dispose();
+        },
+        CancellationToken.None, TaskCreationOptions.None, new ConcurrentExclusiveSchedulerPair().ExclusiveScheduler);
 
     public async Task CancelWaits()
     {
@@ -171,6 +268,17 @@ internal sealed class Scenarios(string addresses)
         await db.CloseAsync();
     }
 
+    public async Task KeepFailedTask() => await Task.WhenAny(StartKeptTask());
+
+    public async Task KeepObservedTask() => await ExpectError<TillerKvException>(() => new(StartKeptTask()));
+
+    public void KeepTaskOfAnEndedCall()
+    {
+        var call = db.RunAsync(tx => tx.Clear(new byte[] { 0xff }));
+        SpinWait.SpinUntil(() => call.IsCompleted);
+        KeptTasks.Add(call.AsTask());
+    }
+
     public void DiscardFailedTask() => StartFailingTask();
 
     public void CollectFailedTask()
@@ -205,6 +313,24 @@ internal sealed class Scenarios(string addresses)
         // No idle thread of the pool then refers to the task.
         SpinWait.SpinUntil(() => call.IsCompleted);
         return new(call.AsTask());
+    }
+
+    private Task StartKeptTask()
+    {
+        var start = new TaskCompletionSource();
+        async Task ClearSystemKey(Transaction tx)
+        {
+            await start.Task;
+            tx.Clear(new byte[] { 0xff });
+        }
+        async Task FailAtDepth(int depth)
+        {
+            if (depth > 0) await FailAtDepth(depth - 1);
+            else await db.RunAsync(ClearSystemKey);
+        }
+        KeptTasks.Add(FailAtDepth(2));
+        start.SetResult();
+        return KeptTasks[0];
     }
 
     private static void AddOne(Transaction tx) => tx.Add("count", 1);

@@ -42,11 +42,26 @@ def test_end_of_a_cancelled_run_says_whether_it_was_applied(db, run_scenario):
         ("ReturnWithUnawaitedCalls", 20),
         ("ExitWithUnawaitedCalls", 20),
         ("DisposeOnABlockedContext", 20),
+        ("DisposeOnAnExclusiveScheduler", 20),
         ("WriteInAnExitHandler", 2),
+        ("ReturnDeferredWork", 2),
+        ("KeepObservedTask", 0),
+        ("ContinueAfterIteratorErrors", 0),
+        ("EndRunsWhileTheirFunctionsWait", 2),
     ],
 )
 def test_applies_exactly_the_valid_calls_and_reports_nothing(db, run_scenario, name, expected_count):
     assert (run_scenario(name).stderr, read_count(db)) == ("", expected_count)
+
+
+def test_failed_disposal_keeps_the_exception_of_its_block(shared_cluster):
+    command = [*get_dotnet_command("Scenarios"), shared_cluster.addresses, "FailInsideBlocks"]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:
+        process.stdout.readline()
+        with shared_cluster.pause_servers(shared_cluster.node_addresses):
+            _, errors = process.communicate("\n", TIMEOUT_SECONDS)
+    assert process.returncode == 0 and "the disposal of a lease failed" in errors, errors
 
 
 def test_unawaited_read_fails_the_run(run_scenario, unused_address):
@@ -73,7 +88,16 @@ def test_handled_interrupt_leaves_the_database_open(db, run_scenario):
     assert read_count(db) == 1
 
 
-@pytest.mark.parametrize("name", ["LeaveFailureUnseen", "DiscardFailedTask", "CollectFailedTask"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "LeaveFailureUnseen",
+        "DiscardFailedTask",
+        "CollectFailedTask",
+        "KeepFailedTask",
+        pytest.param("KeepTaskOfAnEndedCall", marks=pytest.mark.xfail(strict=True, reason="AsTask() hides this task")),
+    ],
+)
 def test_unseen_failure_is_reported_once(run_scenario, name):
     assert run_scenario(name, expected_exit_code=1).stderr.count("system key") == 1
 

@@ -294,6 +294,30 @@ func TestCancelledConsumerFinishesItsHandlers(t *testing.T) {
 	expectEqual(t, readCount(db), 4)
 }
 
+func TestPanicOrGoexitOfAHandlerFailsOnlyItsAttempt(t *testing.T) {
+	log.SetOutput(io.Discard)
+	defer log.SetOutput(os.Stderr)
+	db := connectDatabase(t)
+	for _, queue := range []string{"panic", "goexit"} {
+		expectError(t, db.Run(background, func(tx *Transaction) error { return tx.Enqueue([]byte(queue), nil, nil) }), nil)
+		ctx, cancel := context.WithCancel(background)
+		defer cancel()
+		handler := func(_ context.Context, tx *Transaction, message Message) error {
+			err := addOne(tx)
+			if message.AttemptCount > 1 {
+				cancel()
+				return err
+			}
+			if queue == "goexit" {
+				runtime.Goexit()
+			}
+			panic("no sword")
+		}
+		expectError(t, db.Consume(ctx, []byte(queue), handler, nil), context.Canceled)
+	}
+	expectEqual(t, readCount(db), 2)
+}
+
 func TestAppendingToAResultChangesNoOther(t *testing.T) {
 	tx := connectDatabase(t).Begin(nil)
 	defer tx.Close()

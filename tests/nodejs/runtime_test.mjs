@@ -150,6 +150,20 @@ test("run rejects a generator function", async () => {
   const generateWrites = function* (tx) { yield tx.set("key", "value"); };
   await assert.rejects(db.run((tx) => [generateWrites(tx)]), /generator/);
   await assert.rejects(db.run((tx) => ({ writes: generateWrites(tx) })), /generator/);
+  await assert.rejects(db.run((tx) => ({ trades: [{ writes: generateWrites(tx) }] })), /generator/);
+  await assert.rejects(db.run((tx) => new Map([["alice", new Set([generateWrites(tx)])]])), /generator/);
+  const clearLazily = (tx) => ["key"].values().map((key) => tx.clear(key));
+  if (globalThis.Iterator) await assert.rejects(db.run(clearLazily), /generator/); // Node.js 22 or later.
+  const cycle = [];
+  cycle.push({ cycle });
+  assert.equal(await db.run(() => cycle), cycle);
+});
+
+test("iterateRange repeats its error instead of ending", async () => {
+  const snapshot = await db.snapshot();
+  const rows = snapshot.iterateRange(Buffer.of(0xff), Buffer.of(0xff, 0xff));
+  for (let count = 0; count < 3; ++count) await assert.rejects(rows.next(), tillerkv.InvalidArgumentError);
+  snapshot.close();
 });
 
 test("rejects extra arguments and unknown options", async () => {

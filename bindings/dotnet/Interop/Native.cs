@@ -112,6 +112,8 @@ internal static unsafe partial class Native
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_finish_attempt(NativeHandle attempt, NativeBool hasFunctionFailed);
     [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_wait_for_run_end(NativeHandle attempt);
+    [LibraryImport(Library)]
     internal static partial void tillerkv_abandon_run(NativeHandle attempt);
     [LibraryImport(Library)]
     internal static partial ulong tillerkv_create_record();

@@ -19,13 +19,38 @@ import type { ChangeFeedOptions, ConsumeOptions, Message } from "./types";
 type MessageHandler = (tx: Transaction, message: Message) => unknown;
 type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
 
-/** Whether `value` is a generator, or an array or plain object with one as an element. Calls no getter of an object. */
-function containsGenerator(value: unknown): boolean {
-  // `some` alone would visit every absent index of a sparse array.
-  if (Array.isArray(value)) return Object.values(value).some(types.isGeneratorObject);
-  if (typeof value !== "object" || value === null) return false;
-  if (Object.getPrototypeOf(value) !== Object.prototype) return types.isGeneratorObject(value);
-  return Object.values(Object.getOwnPropertyDescriptors(value)).some((field) => types.isGeneratorObject(field.value));
+// Bounds the search of a result below its own elements.
+const MAX_NESTED_VALUE_COUNT = 1000;
+
+/** Includes the results of `Iterator.prototype.map` and its siblings, which call their function only on demand. */
+function isGenerator(value: object): boolean {
+  if (types.isGeneratorObject(value)) return true;
+  const prototype = Object.getPrototypeOf(value) as object | null;
+  return Object.getOwnPropertyDescriptor(prototype ?? {}, Symbol.toStringTag)?.value === "Iterator Helper";
+}
+
+/** Returns the elements of an array, map, set or plain object. Calls no getter of an object. */
+function listElements(value: object): Iterable<unknown> {
+  // Iteration would visit every absent index of a sparse array.
+  if (Array.isArray(value)) return Object.values(value as unknown[]);
+  if (types.isMap(value) || types.isSet(value)) return value.values();
+  if (Object.getPrototypeOf(value) !== Object.prototype) return [];
+  return Object.values(Object.getOwnPropertyDescriptors(value)).map((field): unknown => field.value);
+}
+
+function containsGenerator(result: unknown): boolean {
+  if (typeof result !== "object" || result === null) return false;
+  const values = new Set([result]);
+  let remainingCount = MAX_NESTED_VALUE_COUNT;
+  for (const value of values) {
+    if (isGenerator(value)) return true;
+    if (remainingCount <= 0) continue;
+    for (const element of listElements(value)) {
+      if (typeof element === "object" && element !== null) values.add(element);
+      if (value !== result && --remainingCount <= 0) break;
+    }
+  }
+  return false;
 }
 
 /** Calls `fn`, and checks that it has left no work for after the commit. */

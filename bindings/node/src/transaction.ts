@@ -82,12 +82,15 @@ export abstract class Reader {
   iterateRange(begin: Bytes, end: Bytes, options: IterateOptions = {}): AsyncGenerator<Row, void> {
     return this.startCall("iterateRange", arguments.length, 3, () => {
       checkOptions("iterateRange", options, ["reverse", "snapshot"]);
-      return this.iterateRows(native.iterateRange(this.handle, begin, end, options.reverse, options.snapshot));
+      const iterator = native.iterateRange(this.handle, begin, end, options.reverse, options.snapshot);
+      // A generator that has thrown would report a normal end to the next call.
+      const rows = this.iterateRows(iterator, (error) => (rows.next = () => Promise.reject(error)));
+      return rows;
     });
   }
 
   /** @internal */
-  private async *iterateRows(iterator: Handle): AsyncGenerator<Row, void> {
+  private async *iterateRows(iterator: Handle, handleError: (error: Error) => void): AsyncGenerator<Row, void> {
     let pageBytes = 0;
     const readPage = async () => await native.readPage(iterator, pageBytes);
     try {
@@ -95,6 +98,9 @@ export abstract class Reader {
         pageBytes = page.reduce((sum, pool) => sum + pool.length, 0);
         for (const row of unpackRows(page)) yield row;
       }
+    } catch (error) {
+      handleError(error as Error);
+      throw error;
     } finally {
       native.closeHandle(iterator);
     }
