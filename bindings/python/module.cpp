@@ -1,4 +1,6 @@
 // tillerkv._native: the C++ client with an Operation in place of each Future. See tillerkv/_native.pyi.
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
@@ -260,7 +262,9 @@ void define_database(py::module_& module) {
            })
       .def("delete_client",
            [](const Database& database, py::handle client_id, double timeout) {
-             return wrap_future(database.delete_client(parse_bytes(client_id, "client_id"), parse_timeout(timeout)));
+             return std::make_unique<Watch>(timeout, [&](const WatchOptions& options) {
+               return database.delete_client(parse_bytes(client_id, "client_id"), options.timeout, options.stop_token);
+             });
            })
       .def("open_session",
            [](const Database& database, py::handle client_id, double timeout, const py::list& cache_ranges,
@@ -300,6 +304,29 @@ void define_database(py::module_& module) {
   });
 }
 
+// Searches the garbage collector's generations through `generation`. No Python code may run meanwhile, because the
+// lists refer to the tuples that other threads are building.
+py::list list_instances(const py::tuple& types, int generation) {
+  const py::object get_objects = py::module_::import("gc").attr("get_objects");
+  const GarbageCollectionPause pause;
+  py::list instances;
+  for (int index = 0; index <= generation; ++index) {
+    const PyTypeObject* rejected_type = nullptr;
+    for (const py::handle object : py::list(get_objects(index))) {
+      if (Py_TYPE(object.ptr()) == rejected_type) continue;
+      const auto is_instance = [&](py::handle type) {
+        return PyObject_TypeCheck(object.ptr(), reinterpret_cast<PyTypeObject*>(type.ptr())) != 0;
+      };
+      if (std::any_of(types.begin(), types.end(), is_instance)) {
+        instances.append(object);
+      } else {
+        rejected_type = Py_TYPE(object.ptr());
+      }
+    }
+  }
+  return instances;
+}
+
 void define_module(py::module_& module) {
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
       .def(py::init<>())
@@ -320,11 +347,15 @@ void define_module(py::module_& module) {
   define_run_record(module);
   define_queue_functions(module);
   define_tuple_functions(module);
+  module.def("list_instances", &list_instances);
   // An exit handler of Python cannot change the exit status.
   module.def("set_failure_exit_status", [] {
+    // A forked child inherits the handler, but not the failure.
+    static pid_t failed_process_id = 0;
+    failed_process_id = ::getpid();
     ::on_exit(
         [](int status, void*) {
-          if (status != 0) return;
+          if (status != 0 || ::getpid() != failed_process_id) return;
           std::fflush(nullptr);
           std::_Exit(1);
         },

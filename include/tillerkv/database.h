@@ -188,7 +188,9 @@ class Database : public TransactionSource<Database> {
                                     Timeout timeout = kDefaultTimeout) const;
   // Fences the session of `client_id`, discards its outcomes, and removes the ID from the system rows. Afterwards only
   // a new session can commit under it. After unknown_outcome, call it again.
-  Future<void> delete_client(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
+  // After a stop request it sends no new deletion, and so fences no session that opens later.
+  Future<void> delete_client(std::string_view client_id, Timeout timeout = kDefaultTimeout,
+                             std::stop_token stop_token = {}) const;
   // Fences the older sessions of `client_id`. After unknown_outcome it may have done so, or may still do so.
   // Also loads options.cache_ranges.
   Future<Session> open_session(std::string_view client_id, SessionOptions options) const;

@@ -11,6 +11,6 @@ the transaction.
 **Fix.** The traversal follows no context, because every task and timer inherits one. A cancelled timer has no other
 reference.
 
-**Test.** `tests/python/test_pending_work.py`: `test_timers_whose_context_holds_the_transaction_do_not_fail_the_run`.
+**Test.** `test_correct_function_commits`, with `cancel_timers_whose_context_has_the_transaction`. The bug [returned once](inert-references-refuse-run.md).
 
 **Cost.** None.

@@ -6,4 +6,4 @@ Found by a model acting as tester (model-labelled).
   The function handled the exception, and `run` failed with `invalid_argument`.
 - **Cause.** Since 3abc069, the search from callbacks followed futures. The callback of `gather` refers to all children, and so to their results.
 - **Fix.** The search from callbacks follows no future, as before that commit.
-- **Test.** `test_result_of_a_finished_gather_child_allows_the_commit`.
+- **Test.** `test_correct_function_commits`, with `catch_first_error_of_gather`. The bug [returned once](inert-references-refuse-run.md).

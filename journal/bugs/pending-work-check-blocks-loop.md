@@ -8,6 +8,6 @@ Found by a model acting as tester (model-labelled).
   trace copied all elements of a container's subclass.
 - **Fix.** A block whose variable is the only reference needs no traversal. The trace follows the exceptions of the tasks
   that read from the transaction, and bounds subclasses. The three cases then took 0.7 to 1.2 ms (one run).
-- **Test.** `test_finished_work_causes_no_traversal_of_all_tasks`, `test_large_container_subclass_is_not_copied`.
+- **Test.** `test_check_of_a_correct_function_visits_no_older_task`. The bug [returned once](handled-exception-stalls-event-loop.md).
 - **Cost.** Each read in `run` records its task. Other reference cycles still cause the traversal, including that of a helper
   that fails under `wait_for` before any read.

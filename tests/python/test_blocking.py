@@ -254,3 +254,27 @@ assert len(statuses) > 10
 """
     )
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_row_iterator_repeats_its_error(db):
+    db.run(lambda tx: [tx.set(b"%04d" % index, b"") for index in range(1000)])
+    with db.snapshot() as snapshot:
+        rows = snapshot.iterate_range(b"0", b"1")
+        next(rows)
+    for _ in range(2):
+        with pytest.raises(tillerkv.ClosedError):
+            list(rows)
+
+
+def test_record_of_a_cancelled_submit_has_its_outcome(db, client_id):
+    outcomes, is_released = [], threading.Event()
+    with db.open_session(client_id, cache_ranges=[(b"a", b"z")]) as session:
+        session.submit(lambda tx: is_released.wait(120), timeout=120)
+        for index in range(100):
+            record = tillerkv.RunRecord()
+            future = session.submit(increment, record=record)
+            if index % 2:
+                future.add_done_callback(lambda _: outcomes.append(record.is_committed))
+            outcomes.append(future.cancel() and record.is_committed)
+        is_released.set()
+    assert outcomes == [False] * 150

@@ -1,4 +1,4 @@
-"""An `open_session` that was cancelled or interrupted fences no session that is opened afterwards."""
+"""A cancelled or interrupted `open_session` or `delete_client` fences no session that is opened afterwards."""
 
 import asyncio
 import contextlib
@@ -39,10 +39,11 @@ async def check_newer_session(session, listener, cluster, run_transaction):
     session.run(add_one, TIMEOUT)
 
 
-def test_cancelled_open_fences_no_newer_session(db, shared_cluster, client_id, listener):
+@pytest.mark.parametrize("method_name", ["open_session", "delete_client"])
+def test_cancelled_call_fences_no_newer_session(db, shared_cluster, client_id, listener, method_name):
     async def cancel_open():
         async with tillerkv.aio.connect("%s:%d" % listener.getsockname()) as database:
-            task = asyncio.create_task(database.open_session(client_id, TIMEOUT))
+            task = asyncio.create_task(getattr(database, method_name)(client_id, TIMEOUT))
             await asyncio.sleep(0)
             task.cancel()
             await asyncio.wait([task])

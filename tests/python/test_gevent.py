@@ -27,3 +27,20 @@ db.open_session({client_id!r}, cache_ranges=[(b"a", b"z")]).submit(add_one)
     )
     assert (result.returncode, result.stderr) == (0, "")
     assert db.snapshot().get(b"count") == (6001).to_bytes(8, "little")
+
+
+def test_pending_snapshot_lets_other_greenlets_run(unused_address):
+    result = run_script(
+        f"""
+import gevent.monkey
+gevent.monkey.patch_all()
+import tillerkv
+db = tillerkv.connect("{unused_address}")
+gevent.spawn(db.close, 0)
+try:
+    db.snapshot(timeout=60)
+except tillerkv.ClosedError:
+    pass
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")

@@ -276,15 +276,3 @@ def test_interpreter_exits_while_daemon_threads_are_in_calls(shared_cluster):
 def test_run_may_return_an_iterator_over_its_rows(db):
     db.run(lambda tx: tx.set(b"key", b""))
     assert list(db.run(lambda tx: (key for key, _ in tx.get_range(b"", b"\xff")))) == [b"key"]
-
-
-def test_waiting_thread_timer_fails_the_run(db, request):
-    def transfer(tx):
-        tx.add(b"debit", -1)
-        timer = threading.Timer(3600, lambda: tx.add(b"credit", 1))
-        request.addfinalizer(timer.cancel)
-        timer.start()
-
-    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
-        db.run(transfer)
-    assert db.snapshot().get(b"debit") is None

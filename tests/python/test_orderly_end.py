@@ -59,6 +59,27 @@ def test_exit_finishes_submitted_calls(db, shared_cluster, client_id, cache_rang
     assert db.snapshot().get(b"count") == b"20"
 
 
+@pytest.mark.parametrize("function, status, expected_status", [("1 / 0", 0, 1), ("1 / 0", 3, 3), ("None", 0, 0)])
+def test_exit_status_of_a_worker_reports_its_unseen_failure(
+    db, shared_cluster, client_id, function, status, expected_status
+):
+    statement = f"""
+def run_worker():
+    submit_calls().submit(lambda tx: {function})
+    sys.exit({status})
+
+worker = multiprocessing.get_context("fork").Process(target=run_worker)
+worker.start()
+worker.join()
+print(worker.exitcode)
+"""
+    addresses = shared_cluster.addresses
+    result = run_script(
+        SUBMIT_SCRIPT.format(addresses=addresses, client_id=client_id, cache_ranges=[], statement=statement)
+    )
+    assert (result.returncode, int(result.stdout)) == (0, expected_status), result.stderr
+
+
 def test_exit_renews_a_manual_lease_until_its_calls_have_finished(db, shared_cluster, client_id):
     statement = f"""
 database = tillerkv.connect("{shared_cluster.addresses}")
@@ -196,7 +217,7 @@ def test_end_of_asyncio_run_finishes_started_runs(
             last_function=last_function,
         )
     )
-    assert result.returncode == (3 if has_signal else 0), result.stderr
+    assert result.returncode == (3 if has_signal else 1 if last_function else 0), result.stderr
     assert result.stderr.count("LookupError: no sword") == 1 if last_function else result.stderr == ""
     assert db.snapshot().get(b"count") == (20).to_bytes(8, "little")
 

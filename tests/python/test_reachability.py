@@ -8,6 +8,7 @@ import copy
 import functools
 import gc
 import logging.handlers
+import threading
 import unittest.mock
 import weakref
 
@@ -331,7 +332,51 @@ async def write_in_thread(tx):
     await asyncio.to_thread(add_credit, tx)
 
 
+async def store_attribute_error(tx):
+    try:
+        Account(tx).missing_attribute
+    except AttributeError as error:
+        stored_objects.append(error)
+
+
+async def write_in_anyio_thread(tx):
+    await anyio.to_thread.run_sync(add_credit, tx)
+    await anyio.to_thread.run_sync(lambda: add_credit(tx))
+
+
+async def cancel_timers_whose_context_has_the_transaction(tx):
+    start_timer(print)  # An earlier timer keeps the cancelled ones in the event loop.
+    token = current_transaction.set(tx)
+    async with asyncio.timeout(7200):
+        await asyncio.wait_for(tx.get(b"item"), 7200)
+    current_transaction.reset(token)
+
+
+async def catch_first_error_of_gather(tx):
+    async def create_account(tx):
+        return Account(tx)
+
+    async def raise_error():
+        raise LookupError
+
+    with contextlib.suppress(LookupError):
+        await asyncio.gather(create_account(tx), raise_error(), asyncio.sleep(3600))
+
+
+async def cancel_work_with_callbacks(tx):
+    future = add_done_callback(asyncio.Future(), lambda future: future.cancelled() or add_credit(tx))
+    timer = asyncio.get_running_loop().call_later(3600, add_credit, tx)
+    await asyncio.sleep(0)
+    future.cancel()
+    timer.cancel()
+
+
 CORRECT_FUNCTIONS = [
+    store_attribute_error,
+    write_in_anyio_thread,
+    cancel_timers_whose_context_has_the_transaction,
+    catch_first_error_of_gather,
+    cancel_work_with_callbacks,
     create_reference_cycle,
     read_recursively,
     read_first_row,
@@ -358,43 +403,6 @@ def test_correct_function_commits(db, shared_cluster, start_call, use_transactio
         await use_transaction(tx)
 
     run_with_database(shared_cluster, lambda database: start_call(database, debit_account))
-    assert db.snapshot().get(b"debit") is not None
-
-
-async def store_attribute_error(tx):
-    try:
-        Account(tx).missing_attribute
-    except AttributeError as error:
-        stored_objects.append(error)
-
-
-async def write_in_anyio_thread(tx):
-    await anyio.to_thread.run_sync(add_credit, tx)
-
-
-def mark_refusal(reason, strict):
-    return pytest.mark.xfail(raises=tillerkv.InvalidArgumentError, strict=strict, reason=reason)
-
-
-@pytest.mark.parametrize(
-    "use_transaction, has_proxy",
-    [
-        (store_attribute_error, True),
-        (write_in_anyio_thread, True),
-        pytest.param(store_attribute_error, False, marks=mark_refusal("AttributeError.obj is no frame", strict=True)),
-        pytest.param(
-            write_in_anyio_thread,
-            False,
-            marks=mark_refusal("in some AnyIO releases, an idle worker keeps its arguments", strict=False),
-        ),
-    ],
-)
-def test_unused_reference_in_a_library_object_allows_the_commit(db, shared_cluster, use_transaction, has_proxy):
-    async def debit_account(tx):
-        tx.add(b"debit", -1)
-        await use_transaction(weakref.proxy(tx) if has_proxy else tx)
-
-    run_with_database(shared_cluster, lambda database: database.run(debit_account))
     assert db.snapshot().get(b"debit") is not None
 
 
@@ -430,6 +438,22 @@ def test_blocking_function_may_use_a_thread_pool(db):
         for _ in range(200):
             db.run(lambda tx: list(executor.map(add_credit, [tx] * 4)))
     assert db.snapshot().get(b"credit") == (800).to_bytes(8, "little")
+
+
+def test_pool_thread_may_stall_after_its_result(db):
+    def credit_in_thread(tx):
+        future = executor.submit(lambda: has_callback.wait(120) and add_credit(tx))
+        future.add_done_callback(lambda _: has_committed.wait(120))
+        has_callback.set()
+        future.result()
+
+    has_callback, has_committed = threading.Event(), threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        try:
+            db.run(credit_in_thread)
+        finally:
+            has_committed.set()
+    assert db.snapshot().get(b"credit") is not None
 
 
 @pytest.mark.parametrize("has_proxy", [False, True])

@@ -1,4 +1,4 @@
-"""The end of a session's block hides no outcome that the block's exception reports."""
+"""The end of the block of a session or a lease hides no outcome that the block's exception reports."""
 
 import asyncio
 import contextlib
@@ -17,6 +17,30 @@ def test_error_of_close_is_raised_only_if_the_block_succeeds(shared_cluster, cli
         database.close()
         if error_type:
             raise error_type
+
+
+@pytest.mark.parametrize("error_type", [None, LookupError])
+@pytest.mark.parametrize("module", [tillerkv, tillerkv.aio])
+def test_error_of_a_lease_close_is_raised_only_if_the_block_succeeds(
+    shared_cluster, client_id, module, error_type, monkeypatch
+):
+    def finish_block():
+        stack.enter_context(shared_cluster.pause_servers(shared_cluster.node_addresses))
+        if error_type:
+            raise error_type
+
+    async def run_block():
+        async with await database.open_lease(client_id, ttl=60):
+            finish_block()
+
+    monkeypatch.setattr(module.OwnerLease.close, "__defaults__", (0.1,))
+    database = module.connect(shared_cluster.addresses)
+    with contextlib.ExitStack() as stack, pytest.raises(error_type or tillerkv.Error):
+        if module is tillerkv.aio:
+            asyncio.run(run_block())
+        else:
+            with database.open_lease(client_id, ttl=60):
+                finish_block()
 
 
 @pytest.mark.parametrize("cancelled_step", [None, "run", "close"])

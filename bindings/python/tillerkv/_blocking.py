@@ -3,14 +3,13 @@
 import concurrent.futures
 import functools
 import inspect
-import itertools
 import math
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Self, TypeVar
 
-from . import _common, _native, _ownership, _reachability, _submission
+from . import _common, _native, _ownership, _pending_work, _reachability, _submission
 from ._call_group import CallGroup, manual_leases, process_calls
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
@@ -34,6 +33,28 @@ class Watch(_common.WatchBase):
     def wait(self) -> int:
         """Returns a version at which the watched rows differ. Raises RequestTimeoutError or WatchCancelledError."""
         return wait_for(self._watch.operation)
+
+
+class _RowIterator(Iterator[tuple[bytes, bytes]]):
+    """Unlike a generator, it repeats an error instead of ending, and continues after an interrupted wait."""
+
+    __slots__ = ("_reader", "_pages", "_page", "_rows")
+
+    def __init__(self, reader: "_Reader", pages: _native.RangeIterator) -> None:
+        self._reader = reader
+        self._pages = pages
+        self._page: _native.Operation[Rows] | None = None
+        self._rows: Iterator[tuple[bytes, bytes]] = iter(())
+
+    def __next__(self) -> tuple[bytes, bytes]:
+        while (row := next(self._rows, None)) is None:
+            self._reader._get_reader()
+            if self._page is None and not self._pages.has_next_page():
+                raise StopIteration
+            page = self._page = self._page or self._pages.read_page()
+            rows = wait_for(page)
+            self._rows, self._page = iter(rows), None
+        return row
 
 
 class _Reader(_common.ReaderBase):
@@ -68,12 +89,7 @@ class _Reader(_common.ReaderBase):
         self, begin: bytes, end: bytes, reverse: bool = False, *, snapshot: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
         """Yields the rows of [begin, end) in bounded memory. They may lack the writes that follow this call."""
-        pages = self._get_reader().iterate_range(begin, end, reverse, snapshot)
-        return itertools.chain.from_iterable(iter(lambda: self._read_page(pages), None))
-
-    def _read_page(self, pages: _native.RangeIterator) -> Rows | None:
-        self._get_reader()
-        return wait_for(pages.read_page()) if pages.has_next_page() else None
+        return _RowIterator(self, self._get_reader().iterate_range(begin, end, reverse, snapshot))
 
     @_common.invalidate_on_error
     def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
@@ -109,6 +125,8 @@ class Transaction(_Reader, _common.TransactionBase):
 
         The outcome of a caller-owned `client_id` and `sequence` is kept until `acknowledge_outcomes`.
         """
+        if not self._was_commit_called:
+            _pending_work.check_thread_timers(self)
         return wait_for(self._start_commit(client_id, sequence, timeout))
 
     def __enter__(self) -> Self:
@@ -281,7 +299,7 @@ class Session(_TransactionSource, _common.SessionBase):
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        with self._suppress_close_error(exception_type):
+        with _common.suppress_close_error(exception_type):
             self._calls.wait_for_calls()  # Their timeouts may exceed that of `close`.
             self._close(DEFAULT_TIMEOUT, can_raise=exception_type is None)
 
@@ -342,8 +360,9 @@ class OwnerLease(_ownership.OwnerLeaseBase):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        with _common.suppress_close_error(exception_type):
+            self.close()
 
 
 class Database(_TransactionSource, _common.DatabaseBase):
@@ -360,7 +379,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
         self, version: int | None = None, allow_stale: bool = False, timeout: float = DEFAULT_TIMEOUT
     ) -> Snapshot:
         """By default, includes every commit acknowledged before the call. The other two forms need no leader."""
-        return Snapshot(self._database, self._database.snapshot(version, allow_stale, timeout).wait())
+        return Snapshot(self._database, wait_for(self._database.snapshot(version, allow_stale, timeout)))
 
     def read_changes(
         self, begin: bytes, end: bytes, after_version: int, until_version: int | None = None, timeout: float = math.inf
@@ -388,7 +407,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
         Afterwards only a new session can commit under it. After UnknownOutcomeError, call it again.
         """
-        wait_for(self._database.delete_client(client_id, timeout))
+        deletion = self._database.delete_client(client_id, timeout)
+        try:
+            wait_for(deletion.operation)
+        finally:
+            deletion.cancel()
 
     def open_session(
         self,

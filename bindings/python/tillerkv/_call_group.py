@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import functools
 import itertools
 import logging
 import os
@@ -9,6 +10,7 @@ import sys
 import threading
 import time
 import weakref
+from typing import NoReturn
 
 from . import _native, _scheduler
 from ._errors import Error
@@ -123,7 +125,24 @@ def is_exiting() -> bool:
 def report_process_failures() -> None:
     process_calls.report_failures(can_raise=False)
     if process_calls.failures:
-        _native.set_failure_exit_status()
+        set_failure_exit_status()
+
+
+@functools.cache
+def _register_failure_status(process_id: int) -> None:
+    def exit_with_failure(status: int) -> NoReturn:
+        exit_process(status or int(os.getpid() == process_id))
+
+    _native.set_failure_exit_status()
+    # A forked worker of `multiprocessing` ends with `os._exit`, and the package has no hook that sets its status.
+    if (module := sys.modules.get("multiprocessing.process")) and module.parent_process():
+        exit_process = os._exit
+        setattr(os, "_exit", exit_with_failure)
+
+
+def set_failure_exit_status() -> None:
+    """Turns exit status 0 of this process into 1."""
+    _register_failure_status(os.getpid())
 
 
 @atexit.register

@@ -18,9 +18,9 @@ from ._errors import ClosedError, Error, InvalidArgumentError
 
 DEFAULT_TIMEOUT = 30.0
 PENDING_WORK_REASON = (
-    "other code still held the transaction when its function or block ended: await each task, timer, callback and "
-    "thread that uses it, and do not return it or leave it in an attribute, a context variable or a worker's variable. "
-    "Code that must keep a handle can use weakref.proxy(tx)"
+    "other code still held the transaction at its commit: await each task, timer, callback and thread that uses it. "
+    "A function of run or an `async with` block must not return it, or leave it in an attribute, a context variable or "
+    "a worker's variable. Code that must keep a handle can use weakref.proxy(tx)"
 )
 
 PathName = str | os.PathLike[str]
@@ -160,6 +160,11 @@ def refuse_reachable_attempt(attempt: _native.Transaction, result: object) -> No
         name = type(result).__name__
         raise TypeError(f"fn returned an object of type {name}, which would run after the commit: use a list")
     attempt.invalidate(PENDING_WORK_REASON)
+
+
+def suppress_close_error(block_exception_type: type[BaseException] | None) -> contextlib.suppress:
+    """An error of `close` must not replace the exception of a `with` block, which may identify a pending commit."""
+    return contextlib.suppress(Error) if block_exception_type else contextlib.suppress()
 
 
 def log_handler_error(queue: bytes, error: Exception) -> None:
@@ -378,11 +383,6 @@ class SessionBase(SourceBase):
         self._database = database
         self._is_cached = session.has_cache_ranges()
         self._source = session
-
-    @staticmethod
-    def _suppress_close_error(block_exception_type: type[BaseException] | None) -> contextlib.suppress:
-        """An error of `close` must not replace the exception of a `with` block, which may identify a pending commit."""
-        return contextlib.suppress(Error) if block_exception_type else contextlib.suppress()
 
     @property
     def client_id(self) -> bytes:

@@ -12,6 +12,7 @@ from types import CodeType
 from typing import NamedTuple
 
 from . import _native
+from ._call_group import set_failure_exit_status
 from ._common import CommitId
 from ._errors import Error
 from ._run_record import RunRecord, attach_record
@@ -63,12 +64,17 @@ class ActiveRun:
             self.outcome = _UNKNOWN
         object.__setattr__(exception, _ATTRIBUTE, self)  # An exception may be a frozen dataclass.
 
-    def report_failure(self, error: BaseException) -> None:
-        """Logs a run that has ended with `error` during a shutdown, unless it has committed."""
+    def report_failure(self, error: BaseException, has_record: bool) -> None:
+        """Logs a run that has ended with `error` during a shutdown, unless it has committed.
+
+        Without a record, its caller sees only a cancellation, so the exit status reports the failure too.
+        """
         if not self.outcome.is_committed:
             logging.getLogger("tillerkv").error(
                 "a call of run failed during the shutdown of its event loop: %s", self.outcome, exc_info=error
             )
+            if not has_record and not isinstance(error, SystemExit):
+                set_failure_exit_status()
 
 
 # The run that started last, unless another was active at that time.

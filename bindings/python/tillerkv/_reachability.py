@@ -1,7 +1,7 @@
 """Determines whether application code can still reach a transaction after its function or block has ended.
 
-Two kinds of references do not count: the local variables of the task that leaves a block, and the frames of ended
-calls, which a stored exception keeps. Each proof compares reference counts, so a reference that it misses still counts.
+Two kinds of references do not count: the local variables of the task that leaves a block, and inert objects, such as
+the frames that an exception keeps. Each proof compares reference counts, so a reference that it misses still counts.
 """
 
 import asyncio
@@ -17,21 +17,26 @@ from collections.abc import Iterator
 from types import CoroutineType, FrameType, GeneratorType, ModuleType
 from typing import Any
 
+from . import _native
+from ._inert_objects import FrameVariables, list_inert_objects
+
 # By generation: the iterations of the event loop before its collection. Cancelled tasks and generators end in them.
 _ITERATION_COUNTS = (4, 16, 128)
-# Seconds. A thread of a pool releases the arguments of its function only after it has delivered the result.
+# Seconds. A thread releases the arguments of its function only after it has signalled its completion.
 _THREAD_DELAYS = (0.001, 0.004, 0.016, 0.064, 0.256)
 # These bound the time of a search. A proof that would exceed them fails.
 _MAX_OBJECT_COUNT = 100_000
 _MAX_QUICK_OBJECT_COUNT = 1000
+_OBJECT_COUNT_PER_ROOT = 16
 _MAX_SEARCH_DEPTH = 24
 _MAX_SEARCH_WIDTH = 64
 _CONTAINER_TYPES = (list, tuple, dict, set, frozenset, collections.deque)
+_TASK_TYPES = (asyncio.Task, getattr(asyncio.tasks, "_PyTask"))
 
 
 def wait_for_release(reference: weakref.ref[Any]) -> bool:
     """Returns False if the referent of `reference` stays reachable."""
-    for delay in _iterate_delays(reference, None):
+    for delay in _iterate_delays(reference, None, []):
         if delay is None:
             return False
         if delay:
@@ -39,9 +44,12 @@ def wait_for_release(reference: weakref.ref[Any]) -> bool:
     return True
 
 
-async def await_release(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None" = None) -> bool:
-    """Like `wait_for_release`. `task` is the current task if its local variables do not count."""
-    delays, results = _iterate_delays(reference, task), list[float | None]()
+async def await_release(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None", frames: list[object]) -> bool:
+    """Like `wait_for_release`. `task` is the current task if its local variables do not count.
+
+    `frames` are of ended calls, and save a search of the heap for them. This call empties the list.
+    """
+    delays, results = _iterate_delays(reference, task, frames), list[float | None]()
     while True:
         # The garbage collector sees the variables of `task` only while it is suspended.
         asyncio.get_running_loop().call_soon(lambda: results.append(next(delays, -1)), context=contextvars.Context())
@@ -53,28 +61,44 @@ async def await_release(reference: weakref.ref[Any], task: "asyncio.Task[Any] | 
             await asyncio.sleep(delay)
 
 
-def _iterate_delays(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None") -> Iterator[float | None]:
+def _iterate_delays(
+    reference: weakref.ref[Any], task: "asyncio.Task[Any] | None", frames: list[object]
+) -> Iterator[float | None]:
     """Tries the proofs in order of their cost until one holds. Yields the delay before the next, and finally None."""
+    if _is_owned_by(reference, _list_await_chain(task) + frames, _MAX_QUICK_OBJECT_COUNT):
+        return
+    if _is_inert(reference, task, 1, frames):
+        return
+    frames.clear()
     for generation, iteration_count in enumerate(_ITERATION_COUNTS):
         for delay in (0,) * iteration_count + (_THREAD_DELAYS if generation == 2 else _THREAD_DELAYS[:generation]):
+            yield delay
             if _is_owned_by(reference, _list_await_chain(task), _MAX_QUICK_OBJECT_COUNT):
                 return
-            yield delay
+        if _is_inert(reference, task, max(generation, 1), []):
+            return
         _collect_garbage(generation)
-        if generation > 0 and _search_heap(reference, _list_await_chain(task)):
+        if reference() is None or generation > 0 and _search_heap(reference, task):
             return
     yield None
 
 
 def _collect_garbage(generation: int) -> None:
     """Keeps the unfinished tasks, to which the event loop, and a stream that they read, have only weak references."""
-    with contextlib.ExitStack() as stack:
-        with contextlib.suppress(RuntimeError):  # No event loop is running.
-            stack.callback(asyncio.all_tasks().clear)
-        gc.collect(generation)
+    tasks = [task for task in _native.list_instances(_TASK_TYPES, generation) if not task.done()]
+    gc.collect(generation)
+    tasks.clear()
 
 
-def _search_heap(reference: weakref.ref[Any], roots: list[object]) -> bool:
+def _is_inert(
+    reference: weakref.ref[Any], task: "asyncio.Task[Any] | None", generation: int, frames: list[object]
+) -> bool:
+    roots = _list_await_chain(task) + frames + list_inert_objects(generation)
+    return _is_owned_by(reference, roots, _MAX_QUICK_OBJECT_COUNT + _OBJECT_COUNT_PER_ROOT * len(roots))
+
+
+def _search_heap(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None") -> bool:
+    roots = _list_await_chain(task) + list_inert_objects(2)
     return _has_only_exempt_holders(reference, roots) or _is_owned_by(reference, roots, _MAX_OBJECT_COUNT)
 
 
@@ -96,20 +120,23 @@ def _list_await_chain(task: "asyncio.Task[Any] | None") -> list[object]:
     return chain
 
 
-def _count_references(objects: dict[int, Any], object_id: int) -> int:
+def count_references(objects: dict[int, Any], object_id: int) -> int:
     """Omits the reference from `objects`."""
     return sys.getrefcount(objects[object_id]) - 2
 
 
-def _is_unfinished_coroutine(value: object) -> bool:
+def _is_unfinished_work(value: Any) -> bool:
+    if issubclass(type(value), asyncio.Future):
+        with contextlib.suppress(RuntimeError):  # Its constructor has failed, or is running on another thread.
+            return not value.done() and bool(value._callbacks)
     return type(value) is CoroutineType and inspect.getcoroutinestate(value) != inspect.CORO_CLOSED
 
 
 def _is_owned_by(reference: weakref.ref[Any], roots: list[object], max_object_count: int) -> bool:
     """Searches forward: True if only `roots`, and the objects that only they refer to, refer to the referent."""
     objects: dict[int, Any] = {id(root): root for root in roots}
-    counts: collections.Counter[int] = collections.Counter()
-    owned_ids, owners = set(objects), roots
+    counts = collections.Counter(id(value) for root in roots if type(root) is FrameVariables for value in root)
+    owned_ids, owners = set(objects), list(objects.values())
     while owners and len(objects) < max_object_count and reference() is not None:
         referents = gc.get_referents(*owners)
         referent_ids = list(map(id, referents))
@@ -119,7 +146,7 @@ def _is_owned_by(reference: weakref.ref[Any], roots: list[object], max_object_co
         new_ids = [
             object_id
             for object_id in set(referent_ids) - owned_ids
-            if _count_references(objects, object_id) == counts[object_id] or type(objects[object_id]) is FrameType
+            if count_references(objects, object_id) == counts[object_id] or type(objects[object_id]) is FrameType
         ]
         if id(reference()) in new_ids:
             return True
@@ -127,7 +154,7 @@ def _is_owned_by(reference: weakref.ref[Any], roots: list[object], max_object_co
         owners = [
             value
             for value in map(objects.__getitem__, new_ids)
-            if not _is_unfinished_coroutine(value)
+            if not _is_unfinished_work(value)
             and not (issubclass(type(value), _CONTAINER_TYPES) and len(value) > max_object_count)
         ]
     return reference() is None
@@ -153,8 +180,10 @@ def _has_only_exempt_holders(reference: weakref.ref[Any], roots: list[object]) -
             return False
         holders.update(new_holders)
         del arguments, referrers, new_holders
-        counts = collections.Counter(map(id, gc.get_referents(*holders.values(), *roots)))
-        new_ids = [holder_id for holder_id in holders if _count_references(holders, holder_id) != counts[holder_id]]
+        counts = collections.Counter(
+            map(id, gc.get_referents(*holders.values(), *{id(root): root for root in roots}.values()))
+        )
+        new_ids = [holder_id for holder_id in holders if count_references(holders, holder_id) != counts[holder_id]]
         if not new_ids or known_ids.issuperset(holders) and known_ids.issuperset(map(id, roots)):
             return not new_ids
         # A visit compares each reference with each argument. The holders of some objects often hold the others too.
@@ -169,4 +198,4 @@ def _list_adjacent_referrers(holders: dict[int, Any], known_ids: set[int]) -> li
 
 
 def _is_live_holder(value: object) -> bool:
-    return _is_unfinished_coroutine(value) or type(value) is ModuleType
+    return _is_unfinished_work(value) or type(value) is ModuleType

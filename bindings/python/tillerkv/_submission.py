@@ -5,10 +5,11 @@ functions.
 """
 
 import concurrent.futures
+import contextlib
 import os
 import threading
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
 from . import _native
 from ._call_group import CallGroup, Failure, is_exiting, report_process_failures
@@ -21,6 +22,7 @@ _T = TypeVar("_T")
 class _CallFuture(concurrent.futures.Future[_T]):
     # Set until the function starts. Afterwards, `cancel` fails as for any running future.
     queued_attempt: _native.Transaction | None = None
+    run_end: "_native.Operation[None] | None" = None
     failure: Failure | None = None
 
     def __del__(self) -> None:
@@ -28,7 +30,11 @@ class _CallFuture(concurrent.futures.Future[_T]):
             self.failure.mark_discarded()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        error = super().exception(timeout)
+        try:
+            error = super().exception(timeout)
+        except concurrent.futures.CancelledError:
+            self._finish_cancellation()
+            raise
         failure, self.failure = self.failure, None
         if failure is not None:
             failure.mark_seen()
@@ -41,6 +47,7 @@ class _CallFuture(concurrent.futures.Future[_T]):
     def add_done_callback(self, fn: Callable[[concurrent.futures.Future[_T]], object]) -> None:
         def call_callback(future: concurrent.futures.Future[_T]) -> None:
             try:
+                cast(_CallFuture[_T], future)._finish_cancellation()
                 fn(future)
             except BaseException as error:
                 if isinstance(error, Exception) or not is_completion_thread():
@@ -51,15 +58,21 @@ class _CallFuture(concurrent.futures.Future[_T]):
         super().add_done_callback(call_callback)
 
     def cancel(self) -> bool:
-        attempt = self.queued_attempt
         is_cancelled = super().cancel()
-        if is_cancelled and attempt is not None:
-            attempt.abandon_run()
+        self._finish_cancellation()
         return is_cancelled
+
+    def _finish_cancellation(self) -> None:
+        """If the future is cancelled, returns once its record has the outcome. Needs no reply of a server."""
+        attempt, run_end = self.queued_attempt, self.run_end
+        if attempt is not None and run_end is not None and self.cancelled():
+            attempt.abandon_run()
+            with contextlib.suppress(Error):
+                run_end.wait()
 
     def fail_after_fork(self) -> None:
         """Discards the lock, waiters and callbacks, which belong to the threads of the parent process."""
-        vars(self).update(_condition=threading.Condition(), _waiters=[], _done_callbacks=[])
+        vars(self).update(_condition=threading.Condition(), _waiters=[], _done_callbacks=[], run_end=None)
         if not self.done():
             self.set_exception(ClosedError("the call was pending at a fork, and continues only in the parent process"))
 
@@ -99,7 +112,7 @@ class SubmittedCall(Generic[_T]):
         try:
             _pending_futures.add(future)
             self._group.add_call(self._lock)
-            self._start_steps()
+            self._start_steps(future)
         except BaseException:
             _pending_futures.discard(future)
             self._group.remove_call(self._lock)
@@ -109,11 +122,11 @@ class SubmittedCall(Generic[_T]):
             report_process_failures()
         return future
 
-    def _start_steps(self) -> None:
+    def _start_steps(self, future: _CallFuture[_T]) -> None:
         if self._is_exiting and is_completion_thread():  # A chain of callbacks might never end.
             self._attempt.abandon_run()
             return self._complete_future(ClosedError("a done callback called submit while the process was exiting"))
-        run_end = self._attempt.wait_for_run_end()
+        run_end = future.run_end = self._attempt.wait_for_run_end()
         self._await_step(self._attempt.wait_for_turn(), self._handle_turn)
         # Reports a timeout while the function waits for a thread, or is still running.
         self._await_step(run_end, lambda _: None)
@@ -132,8 +145,10 @@ class SubmittedCall(Generic[_T]):
         """Returns False if the future is done."""
         future = self._future
         if future is not None and future.queued_attempt is not None:
-            future.set_running_or_notify_cancel()
-            future.queued_attempt = None
+            with vars(future)["_condition"]:  # A cancellation must not intervene.
+                future._finish_cancellation()
+                future.set_running_or_notify_cancel()
+            future.queued_attempt = future.run_end = None
         return future is not None and not future.done()
 
     def _complete_future(self, error: BaseException | None) -> None:

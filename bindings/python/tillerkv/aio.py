@@ -15,7 +15,7 @@ import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator
 from typing import Any, Self, TypeVar, cast, overload
 
-from . import _common, _native, _ownership, _reachability
+from . import _common, _native, _ownership, _pending_work
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
@@ -290,7 +290,7 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    __slots__ = ("_call_order", "_run_call", "_pending_read_count", "_first_id")
+    __slots__ = ("_call_order", "_run_call", "_pending_read_count", "_first_id", "_scope", "_holders")
 
     def __init__(
         self,
@@ -306,11 +306,17 @@ class Transaction(_Reader, _common.TransactionBase):
         self._pending_read_count = 0
         # `client_id` and `sequence` of the first call of `commit`, whose coroutine may never start.
         self._first_id: _CallerId | None = None
+        self._scope = _pending_work.WorkScope(self)
+        # The work that held the transaction at the first call of `commit`, until it has been checked.
+        self._holders: list[Any] = []
 
     def _record_commit_call(
         self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None
     ) -> None:
-        self._first_id = self._first_id or (client_id, sequence)
+        if self._first_id is None:
+            self._first_id = client_id, sequence
+            self._holders = _pending_work.select_holders(self, self._scope.close(lists_work=True))
+            _pending_work.check_thread_timers(self)
 
     @_common.call_before_coroutine(_record_commit_call)
     @_common.invalidate_on_argument_error
@@ -322,6 +328,9 @@ class Transaction(_Reader, _common.TransactionBase):
         self._has_ended |= self._run_call is None
         self._check_reads()
         try:
+            if self._holders:
+                await _pending_work.check_holders(self, self._holders)
+                self._holders = []
             await self._call_order.defer_call()  # Lets a task that has just been created start its read.
         except asyncio.CancelledError:
             self._start_commits(skipped_id, client_id, sequence, timeout)
@@ -340,11 +349,12 @@ class Transaction(_Reader, _common.TransactionBase):
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        work = self._scope.close(lists_work=exception_type is None)
         if exception_type is not None or self._was_commit_called:
             return
         self._has_ended = True
         self._check_reads()
-        if not await _reachability.await_release(weakref.ref(self), asyncio.current_task()):
+        if not await _pending_work.await_release(weakref.ref(self), work, asyncio.current_task()):
             self._transaction.invalidate(_common.PENDING_WORK_REASON)
         await self.commit()
 
@@ -429,12 +439,12 @@ class _TransactionSource(_common.SourceBase):
                 attempt.abandon_run()
             if isinstance(error, Exception) and call is not None and call.has_deferred_cancellation:
                 run.interrupt_run(attempt, cancellation := asyncio.CancelledError())
-                run.report_failure(error)
+                run.report_failure(error, record is not None)
                 raise cancellation
             if not isinstance(error, (Exception, GeneratorExit)):
                 run.interrupt_run(attempt, error)
                 if isinstance(error, SystemExit) or is_runner_closing():
-                    run.report_failure(error)
+                    run.report_failure(error, record is not None)
             raise
         finally:
             run.finish_run()
@@ -462,7 +472,8 @@ class _TransactionSource(_common.SourceBase):
 
         async def handle_claim(claim: bytes) -> None:
             try:
-                await self.run(functools.partial(call_handler, claim), timeout)
+                # With a record, an unfinished handler leaves the exit status unchanged. Its message stays queued.
+                await self.run(functools.partial(call_handler, claim), timeout, record=RunRecord())
             except Exception as error:
                 _common.log_handler_error(queue, error)
                 await _wait_for(consumer.release_claim(claim))
@@ -482,16 +493,21 @@ class _TransactionSource(_common.SourceBase):
         self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _RunCall
     ) -> _T:
         transaction = Transaction(self._database, attempt, self._call_order, call)
-        with call:
-            result: Any = fn(transaction)
-            if inspect.isawaitable(result):
-                result = await result
+        reference, scope = weakref.ref(transaction), transaction._scope
+        try:
+            with call:
+                result: Any = fn(transaction)
+                if inspect.isawaitable(result):
+                    result = await result
+        except BaseException:
+            scope.close(lists_work=False)
+            raise
         transaction._has_ended = True
         transaction._check_reads()
-        reference = weakref.ref(transaction)
         del transaction
+        work = scope.close(lists_work=reference() is not None)
         _common.check_function_result(result)
-        if reference() is not None and not await _reachability.await_release(reference):
+        if reference() is not None and not await _pending_work.await_release(reference, work, None):
             _common.refuse_reachable_attempt(attempt, result)
         return cast(_T, result)
 
@@ -523,7 +539,7 @@ class Session(_TransactionSource, _common.SessionBase):
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        with self._suppress_close_error(exception_type):
+        with _common.suppress_close_error(exception_type):
             await self.close()
 
 
@@ -579,8 +595,9 @@ class OwnerLease(_ownership.OwnerLeaseBase):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *exception_info: object) -> None:
-        await self.close()
+    async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        with _common.suppress_close_error(exception_type):
+            await self.close()
 
 
 class Database(_TransactionSource, _common.DatabaseBase):
@@ -609,7 +626,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
         await _wait_for(self._database.acknowledge_outcomes(client_id, sequence, timeout))
 
     async def delete_client(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await _wait_for(self._database.delete_client(client_id, timeout))
+        deletion = self._database.delete_client(client_id, timeout)
+        try:
+            await _wait_for(deletion.operation)
+        finally:
+            deletion.cancel()
 
     async def open_session(
         self,

@@ -1,0 +1,230 @@
+"""Finds the tasks, timers and callbacks that hold a transaction which the application may also keep in its own objects.
+
+`_reachability` proves that nothing refers to a transaction. An explicit commit permits references, so this module needs
+evidence of the mistake instead.
+"""
+
+import asyncio
+import collections
+import contextlib
+import contextvars
+import functools
+import gc
+import sys
+import threading
+import traceback
+import weakref
+from collections.abc import Iterable, Iterator
+from types import CellType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+from . import _native, _reachability
+from ._common import PENDING_WORK_REASON, TransactionBase
+
+# These bound the time of each call.
+_MAX_OBJECT_COUNT = 100_000
+_MAX_SCOPE_COUNT = 64
+# Iterations of the event loop, in which a cancellation reaches nested tasks.
+_MAX_CLEANUP_ITERATIONS = 128
+# A reference through one of these counts even if other code shares the object.
+_CODE_TYPES = (CoroutineType, FunctionType, MethodType, functools.partial)
+# Every task and timer inherits a context, and a frame object is only the record of a traceback.
+_OPAQUE_TYPES = (contextvars.Context, FrameType, asyncio.Future, asyncio.AbstractEventLoop, ModuleType, type)
+
+_current_scopes: contextvars.ContextVar[tuple["_Marker", ...]] = contextvars.ContextVar("tillerkv_scopes", default=())
+_open_scopes: "set[weakref.ref[_Marker]]" = set()
+
+
+class _Marker:
+    """Lives as long as a context that was copied inside its scope."""
+
+    __slots__ = ("transaction", "promoted_work", "__weakref__")
+
+    def __init__(self, transaction: TransactionBase) -> None:
+        self.transaction = weakref.ref(transaction)
+        # The work that has left the young generations of the garbage collector.
+        self.promoted_work: weakref.WeakSet[Any] | None = None
+
+
+class WorkScope:
+    """Identifies the work that a task starts between the creation of a transaction and `close`."""
+
+    __slots__ = ("_marker", "_task_id")
+
+    def __init__(self, transaction: TransactionBase) -> None:
+        marker = _Marker(transaction)
+        self._marker = weakref.ref(marker, _open_scopes.discard)
+        self._task_id: int | None = _get_task_id()
+        _open_scopes.add(self._marker)
+        older_markers = _current_scopes.get()[-_MAX_SCOPE_COUNT:]
+        _current_scopes.set((*filter(_is_open, older_markers), marker))
+
+    def close(self, lists_work: bool) -> list[Any]:
+        """Returns the work that still exists, but none to another task, for which that work may be waiting."""
+        task_id = _get_task_id()
+        is_own_task, self._task_id = self._task_id == task_id, None
+        _open_scopes.discard(self._marker)
+        if is_own_task:
+            _current_scopes.set(tuple(filter(_is_open, _current_scopes.get())))
+        if not (is_own_task and lists_work) or (marker := self._marker()) is None:
+            return []
+        young_work = [work for work in _list_young_work() if marker in _iterate_markers(work)]
+        all_work = {*young_work, *(marker.promoted_work or ())}
+        return [work for work in all_work if id(work) != task_id]
+
+
+def _is_open(marker: _Marker) -> bool:
+    return weakref.ref(marker) in _open_scopes and marker.transaction() is not None
+
+
+def _get_task_id() -> int:
+    loop = asyncio._get_running_loop()
+    return id(asyncio.current_task(loop)) if loop else 0
+
+
+def _list_young_work() -> list[Any]:
+    uvloop_types = (uvloop.TimerHandle,) if (uvloop := sys.modules.get("uvloop.loop")) else ()
+    return _native.list_instances((asyncio.Future, asyncio.TimerHandle, *uvloop_types), 1)
+
+
+def _iterate_markers(work: object) -> Iterator[_Marker]:
+    """Python 3.11 shows the contexts of a task, a timer or a future's first callback only to the garbage collector."""
+    for value in gc.get_referents(work):
+        if type(value) is contextvars.Context:
+            yield from value.get(_current_scopes, ())
+
+
+def _record_promoted_work(phase: str, info: dict[str, int]) -> None:
+    """Saves a visit of all tasks at the commit, whose time would grow with the process."""
+    if phase == "start" and info["generation"] > 0 and _open_scopes:
+        for work in _list_young_work():
+            for marker in filter(_is_open, _iterate_markers(work)):
+                if marker.promoted_work is None:
+                    marker.promoted_work = weakref.WeakSet()
+                marker.promoted_work.add(work)
+
+
+gc.callbacks.append(_record_promoted_work)
+
+
+def _is_pending(work: Any) -> bool:
+    if isinstance(work, asyncio.Future):
+        return not work.done()
+    # A timer of asyncio keeps its callback after the call. One of uvloop has no such attribute, and releases it.
+    return not work.cancelled() and getattr(work, "_scheduled", True)
+
+
+def _is_held_by(transaction: TransactionBase, roots: Iterable[object]) -> bool:
+    """Follows code, and the objects that only `roots` refer to. So an actor may keep a transaction in an attribute."""
+    objects: dict[int, Any] = {id(root): root for root in roots}
+    counts: collections.Counter[int] = collections.Counter()
+    held_ids, owners = set(objects), list(objects.values())
+    while owners and len(objects) < _MAX_OBJECT_COUNT:
+        referents = gc.get_referents(*owners)
+        for function in filter(lambda owner: type(owner) is FunctionType, owners):
+            referents += filter(lambda value: value is transaction, _iterate_globals(function))
+        referent_ids = list(map(id, referents))
+        if id(transaction) in referent_ids:
+            return True
+        objects.update(zip(referent_ids, referents))
+        counts.update(referent_ids)
+        del referents
+        new_ids = [
+            object_id
+            for object_id in set(referent_ids) - held_ids
+            if _reachability.count_references(objects, object_id) == counts[object_id]
+            or _is_code(objects[object_id], transaction)
+        ]
+        held_ids.update(new_ids)
+        owners = [value for value in map(objects.get, new_ids) if not issubclass(type(value), _OPAQUE_TYPES)]
+    return False
+
+
+def _is_code(value: object, transaction: TransactionBase) -> bool:
+    """Includes a closure's variable whose value is code or `transaction`."""
+    if type(value) is CellType:
+        return any(content is transaction or type(content) in _CODE_TYPES for content in gc.get_referents(value))
+    return type(value) in _CODE_TYPES
+
+
+def _iterate_globals(function: Any) -> Iterator[object]:
+    return map(function.__globals__.get, function.__code__.co_names)
+
+
+def check_thread_timers(transaction: TransactionBase) -> None:
+    """Fails `transaction` if a `threading.Timer` that has yet to call its function holds it."""
+    timers = [thread for thread in threading.enumerate() if isinstance(thread, threading.Timer) and _is_waiting(thread)]
+    if timers and _is_held_by(transaction, timers):
+        transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+
+def _is_waiting(timer: threading.Timer) -> bool:
+    """A function that has started may have signalled its completion already."""
+    if timer.finished.is_set() or vars(timer.finished)["_cond"]._waiters:
+        return not timer.finished.is_set()
+    # Its thread may not have reached the wait, which is the first statement of `Timer.run`.
+    run_code, frame = threading.Timer.run.__code__, sys._current_frames().get(timer.ident or 0)
+    stack = list(traceback.walk_stack(frame)) if frame else []
+    return all(
+        line <= run_code.co_firstlineno + 1 if caller.f_code is run_code else caller.f_globals is vars(threading)
+        for caller, line in stack
+    )
+
+
+def select_holders(transaction: TransactionBase, work: list[Any]) -> list[Any]:
+    """Returns the unfinished part of `work` if it holds `transaction`, and otherwise none of it."""
+    work = list(filter(_is_pending, work))
+    return work if work and _is_held_by(transaction, work) else []
+
+
+async def check_holders(transaction: TransactionBase, work: list[Any]) -> None:
+    """Fails `transaction` unless `work` soon releases it without an error, as it does after a cancellation."""
+    is_held = True
+    try:
+        for _ in range(_MAX_CLEANUP_ITERATIONS):
+            await asyncio.sleep(0)
+            if not (is_held := _is_held_by(transaction, filter(_is_pending, work))):
+                break
+    finally:
+        if is_held or _is_held_by(transaction, _list_failure_frames(work)):
+            transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+
+def _list_failure_frames(work: list[Any]) -> list[object]:
+    """Returns the frames in the tracebacks of the failed tasks of `work`."""
+    # Unlike `exception()`, this attribute leaves asyncio's report of the failure enabled.
+    errors = [getattr(task, "_exception") for task in work if isinstance(task, asyncio.Task)]
+    return [frame for error in errors if error is not None for frame, _ in traceback.walk_tb(error.__traceback__)]
+
+
+async def await_release(reference: "weakref.ref[Any]", work: list[Any], task: "asyncio.Task[Any] | None") -> bool:
+    """Does what `_reachability.await_release` does, for a transaction whose scope has returned `work`."""
+    # `wait_for` leaves them in a reference cycle, which may have reached the oldest generation.
+    frames = _list_failure_frames(work)
+    with _watch_failures(reference, work):
+        return await _reachability.await_release(reference, task, frames)
+
+
+@contextlib.contextmanager
+def _watch_failures(reference: "weakref.ref[Any]", work: list[Any]) -> Iterator[None]:
+    """Fails the transaction `reference` if a task of `work` raises while it holds it. Empties `work`.
+
+    Such a task releases the transaction without having done its part.
+    """
+
+    def check_task(task: Any) -> None:
+        if (transaction := reference()) is not None and _is_held_by(transaction, _list_failure_frames([task])):
+            transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+    tasks: weakref.WeakSet[asyncio.Task[Any]] = weakref.WeakSet()
+    while work:
+        if isinstance(work[-1], asyncio.Task) and not work[-1].done():
+            work[-1].add_done_callback(check_task, context=contextvars.Context())
+            tasks.add(work[-1])
+        work.pop()
+    try:
+        yield
+    finally:
+        for task in tasks:
+            task.remove_done_callback(check_task)
+            check_task(task)

@@ -1,0 +1,327 @@
+"""Work that holds a transaction fails its commit, also an explicit one, and also if that work ends during the check."""
+
+import asyncio
+import contextlib
+import contextvars
+import functools
+import gc
+import threading
+import unittest.mock
+
+import pytest
+from test_reachability import (  # noqa: F401
+    CALLS,
+    MISTAKES,
+    Account,
+    add_credit,
+    add_done_callback,
+    assert_is_refused,
+    cancel_nested_task,
+    catch_error_of_wait_for,
+    clear_stored_objects,
+    credit_later,
+    current_transaction,
+    gather_accounts,
+    load_missing_item,
+    run_with_database,
+    start_timer,
+    start_unrelated_task,
+    stored_objects,
+)
+
+import tillerkv
+import tillerkv.aio
+from tillerkv import _native
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+async def commit_directly(database, function):
+    tx = database.begin()
+    await function(tx)
+    await tx.commit()
+
+
+async def commit_in_task(database, function):
+    tx = database.begin()
+    await function(tx)
+    await asyncio.wait_for(asyncio.wait_for(tx.commit(), 3600), 3600)
+
+
+async def commit_beside_newer_transaction(database, function):
+    tx, newer_tx = database.begin(), database.begin()
+    await function(tx)
+    await asyncio.gather(tx.commit(), newer_tx.commit())
+
+
+async def commit_inside_block(database, function):
+    async with database.begin() as tx:
+        await function(tx)
+        await tx.commit()
+
+
+EXPLICIT_COMMITS = [commit_directly, commit_in_task, commit_beside_newer_transaction, commit_inside_block]
+STARTED_WORK_NAMES = ["task", "wait_for", "closures", "methods", "large_container", "deep_container", "timer"]
+
+
+@pytest.mark.parametrize("collected_generation", [None, 1, 2])
+@pytest.mark.parametrize("mistake_name", [*STARTED_WORK_NAMES, "future_callback"])
+@pytest.mark.parametrize("start_call", EXPLICIT_COMMITS)
+def test_started_work_fails_an_explicit_commit(db, shared_cluster, start_call, mistake_name, collected_generation):
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        stored_objects.append(MISTAKES[mistake_name](tx))
+        await tx.get(b"debit")
+        if collected_generation is not None:
+            gc.collect(collected_generation)
+
+    assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
+def test_task_that_shares_the_variable_fails_an_explicit_commit(db, shared_cluster):
+    async def transfer_gold(database):
+        async def wait_and_credit():
+            await asyncio.sleep(3600)
+            add_credit(tx)
+
+        tx = database.begin()
+        tx.add(b"debit", -1)
+        asyncio.create_task(wait_and_credit())
+        await tx.commit()
+
+    assert_is_refused(db, shared_cluster, transfer_gold)
+
+
+async def keep_in_actor_with_background_work(tx):
+    account = Account(tx)
+    current_transaction.set(tx)
+    stored_objects.extend([account, asyncio.create_task(asyncio.sleep(3600, account))])
+    start_timer(lambda: account)
+
+
+async def keep_expired_timer(tx):
+    has_expired = asyncio.Event()
+    stored_objects.append(asyncio.get_running_loop().call_later(0, lambda: (add_credit(tx), has_expired.set())))
+    await has_expired.wait()
+
+
+@pytest.mark.parametrize(
+    "use_transaction",
+    [
+        keep_in_actor_with_background_work,
+        keep_expired_timer,
+        start_unrelated_task,
+        gather_accounts,
+        catch_error_of_wait_for,
+        cancel_nested_task,
+    ],
+)
+@pytest.mark.parametrize("start_call", EXPLICIT_COMMITS)
+def test_correct_explicit_commit_succeeds(db, shared_cluster, start_call, use_transaction):
+    async def debit_account(tx):
+        tx.add(b"debit", -1)
+        await use_transaction(tx)
+
+    run_with_database(shared_cluster, lambda database: start_call(database, debit_account))
+    assert db.snapshot().get(b"debit") is not None
+
+
+def test_task_may_commit_for_the_tasks_that_wait_for_it(db, shared_cluster):
+    async def commit_at_depth(tx, depth):
+        await (asyncio.wait_for(commit_at_depth(tx, depth - 1), 3600) if depth else tx.commit())
+
+    async def debit_account(database):
+        tx = database.begin()
+        tx.add(b"debit", -1)
+        await commit_at_depth(tx, 3)
+
+    run_with_database(shared_cluster, debit_account)
+    assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a correct actor has the same references")
+def test_task_that_shares_an_actor_fails_an_explicit_commit(db, shared_cluster):
+    async def transfer_gold(database):
+        account = Account(database.begin())
+        account.tx.add(b"debit", -1)
+        asyncio.create_task(account.credit_later())
+        await account.tx.commit()
+
+    assert_is_refused(db, shared_cluster, transfer_gold)
+
+
+@pytest.mark.parametrize("iteration_count", [0, 1, 3, 20])
+@pytest.mark.parametrize("start_call", [*CALLS, *EXPLICIT_COMMITS])
+def test_task_that_fails_during_the_check_fails_the_commit(db, shared_cluster, start_call, iteration_count):
+    async def refuse_credit(tx):
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        raise LookupError
+
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        asyncio.create_task(refuse_credit(tx)).add_done_callback(lambda task: task.cancelled() or task.exception())
+
+    assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
+@pytest.mark.parametrize("start_call", [*CALLS, *EXPLICIT_COMMITS])
+def test_unrelated_task_may_fail_during_the_check(db, shared_cluster, start_call):
+    async def raise_error():
+        raise LookupError
+
+    async def debit_account(tx):
+        tx.add(b"debit", -1)
+        cycle = [tx]
+        cycle.append(cycle)
+        asyncio.create_task(raise_error()).add_done_callback(asyncio.Task.exception)
+
+    run_with_database(shared_cluster, lambda database: start_call(database, debit_account))
+    assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize("options", [{}, {"context": contextvars.Context()}])
+def test_callback_of_a_future_in_a_variable_fails_the_block(db, shared_cluster, options):
+    async def transfer_gold(database):
+        async with database.begin() as tx:
+            tx.add(b"debit", -1)
+            future = add_done_callback(asyncio.Future(), lambda _: add_credit(tx), **options)
+        return future
+
+    assert_is_refused(db, shared_cluster, transfer_gold)
+
+
+@pytest.mark.parametrize("iteration_count", range(8))
+@pytest.mark.parametrize("start_call", [CALLS[0], CALLS[2], commit_directly])
+def test_timer_that_is_due_in_any_iteration_causes_no_partial_commit(db, shared_cluster, start_call, iteration_count):
+    async def check_timer(database):
+        def advance_clock(remaining_count):
+            if remaining_count:
+                loop.call_soon(advance_clock, remaining_count - 1, context=contextvars.Context())
+            else:
+                loop.time = lambda: 2
+
+        async def transfer_gold(tx):
+            tx.add(b"debit", -1)
+            loop.call_later(1, add_credit, tx)
+            advance_clock(iteration_count)
+
+        loop = asyncio.get_running_loop()
+        loop.time = lambda: 0
+        await start_call(database, transfer_gold)
+
+    assert_is_refused(db, shared_cluster, check_timer)
+
+
+@pytest.mark.parametrize("has_mistake", [False, True])
+@pytest.mark.parametrize("start_call", [CALLS[0], CALLS[2], commit_directly])
+def test_cancellation_exempts_only_the_tasks_that_it_reaches(db, shared_cluster, start_call, has_mistake):
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        if has_mistake:
+            asyncio.create_task(credit_later(tx))
+        await cancel_nested_task(tx)
+
+    with pytest.raises(tillerkv.InvalidArgumentError) if has_mistake else contextlib.nullcontext():
+        run_with_database(shared_cluster, lambda database: start_call(database, transfer_gold))
+    assert (db.snapshot().get(b"debit") is None) == has_mistake
+
+
+def run_in_blocking_block(db, function):
+    with db.begin() as tx:
+        function(tx)
+
+
+def commit_blocking_transaction(db, function):
+    function(tx := db.begin())
+    tx.commit()
+
+
+BLOCKING_CALLS = [tillerkv.Database.run, run_in_blocking_block, commit_blocking_transaction]
+
+
+@pytest.mark.parametrize(
+    "create_arguments",
+    [
+        lambda tx: [lambda: add_credit(tx)],
+        lambda tx: [add_credit, [tx]],
+        lambda tx: [tx.add, [b"credit", 1]],
+        lambda tx: [functools.partial(add_credit, Account(tx))],
+        lambda tx: [eval("lambda: tx.add(b'credit', 1)", {"tx": tx})],
+    ],
+    ids=["closure", "argument", "method", "partial", "global"],
+)
+@pytest.mark.parametrize("start_call", BLOCKING_CALLS)
+def test_waiting_thread_timer_fails_the_transaction(db, request, start_call, create_arguments):
+    def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        stored_objects.extend(arguments := create_arguments(tx))
+        del stored_objects[1:]  # Only the function is shared.
+        timer = threading.Timer(3600, *arguments)
+        request.addfinalizer(timer.cancel)
+        timer.start()
+
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        start_call(db, transfer_gold)
+    assert db.snapshot().get(b"debit") is None
+
+
+@pytest.mark.parametrize("start_call", BLOCKING_CALLS[1:])
+def test_cancelled_started_and_unrelated_thread_timers_allow_the_commit(db, start_call):
+    def transfer_gold(tx):
+        account = Account(tx)
+        timers.append(threading.Timer(3600, add_credit, [tx]))
+        timers.append(threading.Timer(0, lambda: (add_credit(tx), has_credited.set(), has_committed.wait(120))))
+        timers.append(threading.Timer(3600, print, [account]))
+        stored_objects.append(account)
+        for timer in timers:
+            timer.start()
+        timers[0].cancel()
+        assert has_credited.wait(120)
+
+    timers, has_credited, has_committed = [], threading.Event(), threading.Event()
+    try:
+        start_call(db, transfer_gold)
+    finally:
+        has_committed.set()
+        for timer in timers:
+            timer.cancel()
+    assert db.snapshot().get(b"credit") is not None
+
+
+async def keep_caught_error(tx):
+    try:
+        await load_missing_item(tx)
+    except LookupError as error:
+        caught_error = error
+    return bool(caught_error)
+
+
+async def catch_promoted_error_of_wait_for(tx):
+    async def raise_error(tx):
+        raise LookupError
+
+    with contextlib.suppress(LookupError):
+        task = asyncio.create_task(raise_error(tx))
+        await asyncio.wait([task])
+        gc.collect(1)
+        await asyncio.wait_for(task, 3600)
+
+
+async def leave_young_cycle(tx):
+    cycle = [tx]
+    cycle.append(cycle)
+
+
+@pytest.mark.parametrize("use_transaction", [keep_caught_error, catch_promoted_error_of_wait_for, leave_young_cycle])
+@pytest.mark.parametrize("start_call", [CALLS[0], CALLS[2], commit_directly])
+def test_check_of_a_correct_function_visits_no_older_task(shared_cluster, start_call, use_transaction, request):
+    async def count_visits(database):
+        with unittest.mock.patch.object(asyncio, "all_tasks", wraps=asyncio.all_tasks) as all_tasks:
+            with unittest.mock.patch.object(_native, "list_instances", wraps=_native.list_instances) as list_instances:
+                await start_call(database, use_transaction)
+        return all_tasks.call_count + [call.args[1] for call in list_instances.call_args_list].count(2)
+
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    assert run_with_database(shared_cluster, count_visits) == 0
