@@ -158,6 +158,8 @@ class Driver:
         function = arguments.pop("fn", None) or arguments.pop("handler", None)
         if "ranges" in arguments:
             arguments["ranges"] = [tillerkv.Range(*bounds) for bounds in arguments["ranges"]]
+        if "ttl" in arguments:
+            arguments["ttl"] = float(arguments["ttl"])
         if arguments.get("timeout") is not None:
             arguments["timeout"] = min(float(arguments["timeout"]), MAX_TIMEOUT)
         request_id = next(self.request_ids)
