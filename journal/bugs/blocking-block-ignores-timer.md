@@ -9,6 +9,8 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** `_pending_work.py` looks for evidence of the mistake instead. Each first commit checks the waiting thread timers. A context variable marks the
   tasks, timers and callbacks that start after `begin`. If one of them holds the transaction at `commit()`, or raises with it during the check, the
   commit fails. A future with a callback now counts as work also in a block's own variable.
+  The first version of this check missed two cases, which an intermittent failure of its test revealed: a holder that passed the transaction to a new
+  timer during the check, and work that a collection promoted before it had its context.
 - **Test.** `tests/python/test_pending_work.py`.
 - **Cost.** Each asyncio transaction sets a context variable twice. If marked work still exists, the commit lists the young generations of the garbage
   collector. A callback of the collector records the marked work that leaves them, so no commit visits all tasks.

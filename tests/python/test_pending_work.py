@@ -64,18 +64,37 @@ EXPLICIT_COMMITS = [commit_directly, commit_in_task, commit_beside_newer_transac
 STARTED_WORK_NAMES = ["task", "wait_for", "closures", "methods", "large_container", "deep_container", "timer"]
 
 
-@pytest.mark.parametrize("collected_generation", [None, 1, 2])
+@pytest.mark.parametrize("iteration_count, collected_generation", [(0, None), (0, 2), (1, 1), (3, None), (3, 2)])
 @pytest.mark.parametrize("mistake_name", [*STARTED_WORK_NAMES, "future_callback"])
 @pytest.mark.parametrize("start_call", EXPLICIT_COMMITS)
-def test_started_work_fails_an_explicit_commit(db, shared_cluster, start_call, mistake_name, collected_generation):
+def test_started_work_fails_an_explicit_commit(
+    db, shared_cluster, start_call, mistake_name, iteration_count, collected_generation
+):
     async def transfer_gold(tx):
         tx.add(b"debit", -1)
         stored_objects.append(MISTAKES[mistake_name](tx))
-        await tx.get(b"debit")
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
         if collected_generation is not None:
             gc.collect(collected_generation)
 
     assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
+@pytest.mark.parametrize("mistake_name", ["task", "timer", "future_callback"])
+def test_work_that_is_promoted_during_its_construction_fails_an_explicit_commit(db, shared_cluster, mistake_name):
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        thresholds = gc.get_threshold()
+        gc.collect(0)  # The next automatic collection then promotes to the oldest generation.
+        gc.set_threshold(allocation_count, 0, 1_000_000)
+        try:
+            stored_objects.append(MISTAKES[mistake_name](tx))
+        finally:
+            gc.set_threshold(*thresholds)
+
+    for allocation_count in range(1, 12):
+        assert_is_refused(db, shared_cluster, lambda database: commit_directly(database, transfer_gold))
 
 
 def test_task_that_shares_the_variable_fails_an_explicit_commit(db, shared_cluster):

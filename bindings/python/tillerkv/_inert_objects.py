@@ -2,7 +2,6 @@
 
 import asyncio
 import concurrent.futures.thread
-import queue
 import sys
 from types import FrameType
 from typing import Any
@@ -44,10 +43,10 @@ def _list_idle_worker_variables() -> list[object]:
     variable_lists: list[object] = []
     frame: Any
     for frame in sys._current_frames().values():
-        while frame is not None and frame.f_code is not queue.Queue.get.__code__:
+        while frame is not None and frame.f_code is not worker_type.run.__code__:
             frame = frame.f_back
-        if (caller := frame and frame.f_back) and caller.f_code is worker_type.run.__code__:
-            variables = caller.f_locals
+        if frame is not None:
+            variables = frame.f_locals
             worker = variables["self"]
             if worker.loop is asyncio._get_running_loop() and worker in worker.idle_workers:
                 variable_lists.append(FrameVariables(variables.values()))

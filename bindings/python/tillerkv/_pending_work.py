@@ -14,7 +14,7 @@ import sys
 import threading
 import traceback
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from types import CellType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -35,15 +35,24 @@ _current_scopes: contextvars.ContextVar[tuple["_Marker", ...]] = contextvars.Con
 _open_scopes: "set[weakref.ref[_Marker]]" = set()
 
 
+class _WorkReference(weakref.ref[Any]):
+    """Compares by identity, because a timer compares by its time, which it lacks during its construction."""
+
+    __slots__ = ()
+    __hash__ = object.__hash__
+    __eq__ = object.__eq__
+
+
 class _Marker:
     """Lives as long as a context that was copied inside its scope."""
 
-    __slots__ = ("transaction", "promoted_work", "__weakref__")
+    __slots__ = ("transaction", "is_open", "promoted_work", "__weakref__")
 
     def __init__(self, transaction: TransactionBase) -> None:
         self.transaction = weakref.ref(transaction)
-        # The work that has left the young generations of the garbage collector.
-        self.promoted_work: weakref.WeakSet[Any] | None = None
+        self.is_open = True
+        # Includes its work that has left the young generations of the garbage collector. Dead references drop out.
+        self.promoted_work: list[set[weakref.ref[Any]]] = []
 
 
 class WorkScope:
@@ -54,27 +63,62 @@ class WorkScope:
     def __init__(self, transaction: TransactionBase) -> None:
         marker = _Marker(transaction)
         self._marker = weakref.ref(marker, _open_scopes.discard)
-        self._task_id: int | None = _get_task_id()
+        self._task_id = _get_task_id()
         _open_scopes.add(self._marker)
         older_markers = _current_scopes.get()[-_MAX_SCOPE_COUNT:]
         _current_scopes.set((*filter(_is_open, older_markers), marker))
 
     def close(self, lists_work: bool) -> list[Any]:
-        """Returns the work that still exists, but none to another task, for which that work may be waiting."""
-        task_id = _get_task_id()
-        is_own_task, self._task_id = self._task_id == task_id, None
+        """Returns the work that still exists."""
+        work = self._list_work() if self._remove_marker() and lists_work else []
         _open_scopes.discard(self._marker)
-        if is_own_task:
-            _current_scopes.set(tuple(filter(_is_open, _current_scopes.get())))
-        if not (is_own_task and lists_work) or (marker := self._marker()) is None:
+        return work
+
+    def close_at_commit(self, transaction: TransactionBase) -> list[Any]:
+        """Returns the unfinished work if it holds `transaction`. The caller must pass that to `check_holders`."""
+        work = list(filter(_is_pending, self._list_work())) if self._remove_marker() else []
+        if work and _is_held_by(transaction, work):
+            return work
+        _open_scopes.discard(self._marker)
+        return []
+
+    async def check_holders(self, transaction: TransactionBase, holders: list[Any]) -> None:
+        """Fails `transaction` unless the work soon releases it without an error, as it does after a cancellation."""
+        work_by_id, is_held = {id(work): work for work in holders}, True
+        try:
+            for _ in range(_MAX_CLEANUP_ITERATIONS):
+                await asyncio.sleep(0)
+                # A holder may have passed the transaction to new work.
+                work_by_id.update({id(work): work for work in filter(_is_pending, self._list_work())})
+                if not (is_held := _is_held_by(transaction, filter(_is_pending, work_by_id.values()))):
+                    break
+        finally:
+            _open_scopes.discard(self._marker)
+            if is_held or _is_held_by(transaction, _list_failure_frames(list(work_by_id.values()))):
+                transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+    def _remove_marker(self) -> bool:
+        """Returns False after the first call, and in another task, for which the work may be waiting."""
+        if (marker := self._marker()) is None or not marker.is_open:
+            return False
+        marker.is_open = False
+        if self._task_id != _get_task_id():
+            return False
+        _current_scopes.set(tuple(filter(_is_open, _current_scopes.get())))
+        return True
+
+    def _list_work(self) -> list[Any]:
+        if (marker := self._marker()) is None:
             return []
-        young_work = [work for work in _list_young_work() if marker in _iterate_markers(work)]
-        all_work = {*young_work, *(marker.promoted_work or ())}
-        return [work for work in all_work if id(work) != task_id]
+        all_work = _list_young_work()
+        all_work += [reference() for references in marker.promoted_work for reference in references.copy()]
+        work_by_id = {id(work): work for work in all_work if marker in _list_markers(work)}
+        own_ids = self._task_id, _get_task_id()
+        return [work for work_id, work in work_by_id.items() if work_id not in own_ids]
 
 
 def _is_open(marker: _Marker) -> bool:
-    return weakref.ref(marker) in _open_scopes and marker.transaction() is not None
+    return marker.is_open and marker.transaction() is not None
 
 
 def _get_task_id() -> int:
@@ -87,21 +131,29 @@ def _list_young_work() -> list[Any]:
     return _native.list_instances((asyncio.Future, asyncio.TimerHandle, *uvloop_types), 1)
 
 
-def _iterate_markers(work: object) -> Iterator[_Marker]:
+def _list_contexts(work: object) -> list[contextvars.Context]:
     """Python 3.11 shows the contexts of a task, a timer or a future's first callback only to the garbage collector."""
-    for value in gc.get_referents(work):
-        if type(value) is contextvars.Context:
-            yield from value.get(_current_scopes, ())
+    return [value for value in gc.get_referents(work) if type(value) is contextvars.Context]
+
+
+def _list_markers(work: object) -> list[_Marker]:
+    return [marker for context in _list_contexts(work) for marker in context.get(_current_scopes, ())]
 
 
 def _record_promoted_work(phase: str, info: dict[str, int]) -> None:
     """Saves a visit of all tasks at the commit, whose time would grow with the process."""
-    if phase == "start" and info["generation"] > 0 and _open_scopes:
-        for work in _list_young_work():
-            for marker in filter(_is_open, _iterate_markers(work)):
-                if marker.promoted_work is None:
-                    marker.promoted_work = weakref.WeakSet()
-                marker.promoted_work.add(work)
+    if phase != "start" or info["generation"] == 0 or not _open_scopes:
+        return
+    # Work without a context is under construction, or awaits its first callback, and so may belong to any scope.
+    work_by_marker: dict[_Marker | None, set[weakref.ref[Any]]] = collections.defaultdict(set)
+    for work in _list_young_work():
+        owners: Sequence[_Marker | None] = _list_markers(work) if _list_contexts(work) else (None,)
+        for owner in owners:
+            work_by_marker[owner].add(_WorkReference(work, work_by_marker[owner].discard))
+    for scope in _open_scopes.copy():
+        if (marker := scope()) is not None:
+            sets = [*marker.promoted_work, work_by_marker[marker], work_by_marker[None]]
+            marker.promoted_work = list(filter(None, sets))
 
 
 gc.callbacks.append(_record_promoted_work)
@@ -169,25 +221,6 @@ def _is_waiting(timer: threading.Timer) -> bool:
         line <= run_code.co_firstlineno + 1 if caller.f_code is run_code else caller.f_globals is vars(threading)
         for caller, line in stack
     )
-
-
-def select_holders(transaction: TransactionBase, work: list[Any]) -> list[Any]:
-    """Returns the unfinished part of `work` if it holds `transaction`, and otherwise none of it."""
-    work = list(filter(_is_pending, work))
-    return work if work and _is_held_by(transaction, work) else []
-
-
-async def check_holders(transaction: TransactionBase, work: list[Any]) -> None:
-    """Fails `transaction` unless `work` soon releases it without an error, as it does after a cancellation."""
-    is_held = True
-    try:
-        for _ in range(_MAX_CLEANUP_ITERATIONS):
-            await asyncio.sleep(0)
-            if not (is_held := _is_held_by(transaction, filter(_is_pending, work))):
-                break
-    finally:
-        if is_held or _is_held_by(transaction, _list_failure_frames(work)):
-            transaction._transaction.invalidate(PENDING_WORK_REASON)
 
 
 def _list_failure_frames(work: list[Any]) -> list[object]:

@@ -315,7 +315,7 @@ class Transaction(_Reader, _common.TransactionBase):
     ) -> None:
         if self._first_id is None:
             self._first_id = client_id, sequence
-            self._holders = _pending_work.select_holders(self, self._scope.close(lists_work=True))
+            self._holders = self._scope.close_at_commit(self)
             _pending_work.check_thread_timers(self)
 
     @_common.call_before_coroutine(_record_commit_call)
@@ -329,7 +329,7 @@ class Transaction(_Reader, _common.TransactionBase):
         self._check_reads()
         try:
             if self._holders:
-                await _pending_work.check_holders(self, self._holders)
+                await self._scope.check_holders(self, self._holders)
                 self._holders = []
             await self._call_order.defer_call()  # Lets a task that has just been created start its read.
         except asyncio.CancelledError:
