@@ -423,13 +423,10 @@ TEST_F(ReadRouterTest, WaitsForUnreachableReplicasWhenAnotherLacksTheHistory) {
   EXPECT_FALSE(reply.has_error()) << reply.error().message();
 }
 
-TEST_F(ReadRouterTest, TimesOutWhenEveryReplicaLacksRetainedVersion) {
-  const proto::ReadRequest request = request_keys({"k000"}, copy_shard_without_history("d"));
-  const proto::ReadReply reply = cluster.read_routed(request);
-  EXPECT_EQ(get_error_code(reply), ErrorCode::timeout);
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldWhenEveryReplicaLacksTheHistory) {
+  const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, copy_shard_without_history("d")));
+  EXPECT_EQ(get_error_code(reply), ErrorCode::transaction_too_old);
   EXPECT_THAT(reply.error().message(), testing::HasSubstr("has discarded version"));
-  cluster.run_commits(3s);
-  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
 TEST_F(ReadRouterTest, WaitsForLaggingReplicaWhenAnotherLacksTheHistory) {

@@ -96,6 +96,11 @@ ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<
   return selected;
 }
 
+bool EndpointPool::covers_group(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const {
+  return std::ranges::all_of(groups_[group_index].endpoints,
+                             [&](ShardEndpoint* endpoint) { return std::ranges::count(endpoints, endpoint) > 0; });
+}
+
 bool EndpointPool::reaches_all_shards() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
     return group.replica_count == 0 ||

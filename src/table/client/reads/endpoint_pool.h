@@ -28,6 +28,8 @@ class EndpointPool {
 
   // Returns the open endpoint of the group that should answer first and is not in `excluded`, or null.
   ShardEndpoint* select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded, Instant now) const;
+  // Whether `endpoints` include each replica and incoming server of the group.
+  bool covers_group(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const;
   // Whether a replica of every shard is connected.
   bool reaches_all_shards() const;
   // Returns the names of the replicas that are not connected.

@@ -126,6 +126,7 @@ class ReadRouter::Implementation {
     std::size_t group_index = 0;
     Endpoints awaited;  // They have the request and have not replied.
     Endpoints tried;    // Those, and the ones that refused it in this round.
+    Endpoints lacking;  // They have replied that they do not hold the version.
     Duration retry_delay = kCheckInterval;
     std::unique_ptr<Error> refusal;  // The most definite one so far.
     Instant refusal_time;
@@ -179,6 +180,7 @@ class ReadRouter::Implementation {
     }
     read.topology_index = pool_.get_topology_index();
     read.group_index = *group_index;
+    read.lacking.clear();
     return true;
   }
 
@@ -299,6 +301,14 @@ class ReadRouter::Implementation {
     }
     const Error error = decode_error(reply.error());
     if (error.code == ErrorCode::transaction_too_old) return fail_read(*read, error);
+    if (reply.lacks_version() && read->message.read_request().version() != 0) {
+      if (std::ranges::count(read->lacking, &source) == 0) read->lacking.push_back(&source);
+      if (is_topology_current(*read) && read->topology_index == directory_.get_topology()->index() &&
+          pool_.covers_group(read->group_index, read->lacking)) {
+        return fail_read(
+            *read, format_error(ErrorCode::transaction_too_old, "no replica holds the version: {}", error.message));
+      }
+    }
     if (!reply.lacks_version() && error.code != ErrorCode::future_version) source.start_backoff(now);
     if (!read->refusal || rank_refusal(*read, error) > rank_refusal(*read, *read->refusal)) {
       read->refusal = std::make_unique<Error>(error);
