@@ -19,7 +19,7 @@ with a covering range tombstone, although the base in the next file is newer tha
 
 | Test | Shows |
 | --- | --- |
-| `SplitKeyTest.MergeKeepsDeltaAndBaseInOneFile` | The smallest case |
+| `SplitKeyTest.CompactionKeepsDeltaAndBaseInOneFile` | The smallest case |
 | `SplitKeyTest.ReadsKeysThatEarlierReleaseSplitOverTwoFiles` | The files that the first test left at 7d41fee, before and after further flushes and merges |
 | `OpenReadsDifferentialTest` | Random writes while reads stay open across flushes and merges; 2 of its 4 seeds failed |
 

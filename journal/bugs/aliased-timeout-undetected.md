@@ -9,3 +9,6 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The analysis was removed, so a worker in `wait_for` is not exempt; see busy-worker-counted-as-idle.md.
 - **Test.** `test_except_clause_is_matched_by_value`. Its cases with a correct worker are expected to fail.
 - **Cost.** queue-worker-exemption.md is open again.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). No worker is exempt any more: the case `idle_worker`
+of `test_reachable_transaction_is_refused`.

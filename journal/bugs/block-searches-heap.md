@@ -12,3 +12,7 @@ Found by a model acting as tester (model-labelled).
 - **Tests.** `test_block_whose_variable_is_a_parameter_commits_without_a_heap_search`, `test_timer_may_call_a_shared_actor_that_keeps_the_transaction`.
   The tester's five blocks take 0.27 to 0.50 ms, and 0.35 to 0.53 ms at a08d667 (medians of 11, on a busy machine).
 - **Cost.** The mistakes in callback-context-undetected.md are undetected in blocks again.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work).
+`test_local_variables_of_a_block_cause_no_visit_of_the_heap`. A block whose shared actor keeps the transaction is now refused by design:
+`test_work_that_shares_a_variable_of_the_block_is_refused`.

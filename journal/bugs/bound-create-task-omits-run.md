@@ -8,3 +8,6 @@
   on each call. The hook of `create_task` remains for a subclass that overrides that callback.
 - **Test:** `test_group_that_precedes_the_first_connect_reports_its_run[True]`.
 - **Cost:** The first `connect` replaces one more private attribute of `TaskGroup`.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run).
+`test_record_has_the_pending_commit_behind_every_wrapper`, `test_pending_commit_can_be_resolved_through_nested_wrappers`.

@@ -14,3 +14,6 @@
 The leader's check has no deterministic test.
 
 **Cost.** One `statvfs` for each MiB written. A disk that is full for under 200 ms now also causes a refusal of commits.
+
+**Present tests.** The [disk budget](../disk-budget.md) of 1750e119 removed the delay. `test_deletion_frees_full_row_disks`,
+`BurstDetectsDiskThatAnotherFileHasJustFilled`, `ReportsFailedBackgroundFlushWithNextRecord` and `FlushesAllWritesWithinCredit`.

@@ -19,3 +19,6 @@ The removal does not change that. `test_check_omits_unrelated_workers` is expect
 
 **Failed attempt.** One traversal for each coroutine selected those that hold the transaction. Only these were analyzed, and all others only if
 a holder remained. The `run` still took 687 instead of 844 ms (medians of 5, on a busy machine), because each search still visits every worker.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). No worker is exempt any more: the case `idle_worker`
+of `test_reachable_transaction_is_refused`.

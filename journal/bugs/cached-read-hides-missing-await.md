@@ -16,3 +16,6 @@ function's runnable tasks when it returns, and any call on the transaction after
 
 **Cost.** One Node.js actor with 4 cached reads for each commit used 108 to 158 µs of CPU time for each commit in four runs,
 against 114 and 130 µs in two runs before, on an oversubscribed machine.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work).
+`test_unawaited_task_whose_read_completes_at_once_fails_the_run`, `test_read_that_its_task_has_not_received_fails_the_run`.

@@ -8,3 +8,6 @@ Found by a model acting as tester (model-labelled).
 - **Test.** `test_shared_actor_may_be_the_callback_of_an_older_future`.
 - **Open again.** As in a08d667, `run` misses a callable object that is a future's callback with an explicit `context=`. The failed attempt
   is the search above. That case of `test_callable_object_of_a_future_fails_the_run` is expected to fail.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). It refuses the run by design while an actor still
+holds the transaction: the cases `attribute` and `callable_object` of `test_reachable_transaction_is_refused`.

@@ -22,3 +22,6 @@ cycle, so correct blocks would pay for the search. Those cases of the tests abov
 
 **Cost of the timer rule.** A block fails if its timer's named function refers to the transaction, and the timer is cancelled only after the
 block. a08d667 missed that timer, and committed. The rule stays: the manual specifies the failure, and without it half a transfer commits.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). The cases `task_with_context`, `timer_with_context`
+and `callable_object` of `test_reachable_transaction_is_refused`, which pass.

@@ -10,7 +10,7 @@
 **Fix.** `create_checkpoint` lists only the tables and the manifest, which needs no such wait. The store never writes to those logs.
 
 **Evidence.** That test passed 68 runs at 7d41fee, and 34 with AddressSanitizer. With a preloaded library that paused each merge for 400 ms inside the search, 10 of 10 runs
-hung in `GetSortedWalFiles` with no merge left. With the fix and the same pause, 6 of 6 runs passed. The CI run left no stack, so it is not certain that it was the same hang.
+hung in `DB::GetSortedWalFiles` with no merge left. With the fix and the same pause, 6 of 6 runs passed. The CI run left no stack, so it is not certain that it was the same hang.
 
 **Test.** `CheckpointFaultTest.FlushDoesNotWaitForDeletionOfObsoleteFiles`, which fails at 7d41fee. `KeepsTablesWhenEndOfManifestIsLost` had a race of its own, with the deletion of an obsolete
 manifest, and now reads the name from `CURRENT`.

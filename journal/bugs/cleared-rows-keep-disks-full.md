@@ -11,7 +11,7 @@ Smaller steps do not help: they discard no row whose tombstone is outside their 
 If that step runs out of space, the estimate of the deleted bytes is halved, which bounds the retries.
 
 **Tests.** `SmallDiskTest`: `ClearOfAllRowsFreesFileLargerThanFreeSpace` and `ClearOfMostRowsFreesFileLargerThanFreeSpace` fail without the fix.
-`MergeRetriesEndIfDeletedBytesAreOverestimated` covers a wrong estimate.
+`CompactionRetriesEndIfDeletedBytesAreOverestimated` covers a wrong estimate.
 
 **Cost.** Flushes may wait for that step. Its estimated output is at most 8 write buffers, but its input is the whole store. Not measured on a large store.
 

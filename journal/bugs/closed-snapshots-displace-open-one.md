@@ -11,3 +11,6 @@
 - **Tests:** `SnapshotCopyTest.ClosedSnapshotsDoNotDisplaceOpenOne`, `HoldsSnapshotOfPausedClient`, `HoldsSnapshotWhoseVersionAnotherClientReleases`,
   `PinsOfExitedClientDoNotDisplaceOpenSnapshot`; `ConnectionTest.CloseReleasesPins`.
 - **Cost:** Two new fields in `PinRequest`. The pins of a killed client count as renewed for 4 s, and are copied until they expire.
+
+**Present tests.** 89658512 replaced the lists of pins by a GC watermark in the log. `SnapshotCopyTest.ClosedSnapshotsDoNotDisplaceOpenOne`,
+`HoldsSnapshotOfPausedClient`, `HoldsSnapshotThatWasPinnedOnce`, `PinsOfExitedClientDoNotDisplaceOpenSnapshot`.

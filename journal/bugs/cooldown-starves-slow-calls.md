@@ -29,3 +29,6 @@ Failed slow calls and the slowest successful one, on real processes, in runs of 
 
 No fast call failed. With either fix, the slowest took 24 to 26 s in the first runs, when twelve clusters shared a busy machine,
 and 0.9 to 9.2 s in the second runs, with two or four clusters.
+
+**Present tests.** 263d1d42 [orders contended runs by age](../wound-wait.md). `HotKeyTest.CooldownsStarveNoneOfTenSlowFunctions`,
+`CooldownsStarveNoneOf24SlowFunctions`, `ManySlowFunctionsAllCommit`.

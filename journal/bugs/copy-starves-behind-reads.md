@@ -35,3 +35,6 @@ The faults differ between runs, so the times are not comparable in detail.
   missing reply within 2 s was not diagnosed.
 
 The limit of 1 MiB was at first only an estimate; see [concurrent reads](concurrent-copy-reads-omit-snapshots.md).
+
+**Present tests.** `CopyProgressTest.CopyDoesNotWaitBehindClientReads`, `CopyContinuesWhileOtherShardsOfTargetChange`. Since 89658512 a chunk is not read again
+for each snapshot: `SnapshotCopyTest.ShortSnapshotsCostNoReadsInCopyOfManyShards`.

@@ -34,3 +34,5 @@ slot.emplace(second);
    but no stack, container or member. If no transaction has the address, the call reads freed memory before any check can run.
 
 A fix would have to make `Transaction` impossible to copy and move, which breaks programs that follow the released manuals.
+
+**Present tests.** afb23838 made this undefined use the caller's fault. `CallbackWithReferenceToDestroyedCopyUsesTransactionAtThatAddress` records what happens.

@@ -15,3 +15,5 @@ Found by a model acting as tester (model-labelled).
   expected to fail. `then` could see that its callback holds the transaction, but so does the timer of
   `CallbackMayHoldTransactionToAbandonRun`, a correct program that differs only in code that runs after the commit.
 - **Cost.** A background coroutine that has the transaction as an argument, but never uses it again, now fails the run too.
+
+**Present tests.** afb23838 replaced the check. `CallAfterCommitFailsAndEarlierWritesStand` records that the earlier writes still commit.

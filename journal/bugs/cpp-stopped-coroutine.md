@@ -11,3 +11,5 @@ Found by a model acting as tester (model-labelled).
 - **Open.** A discarded coroutine that uses its dangling reference while the function is running has undefined behavior again. Until it
   resumes, it makes the same calls as the correct one. `DiscardedCoroutineWithReferenceToDestroyedCopyFailsRunningFunction` is
   expected to fail.
+
+**Present tests.** afb23838 replaced the check: `DiscardedCoroutineWithReferenceToDestroyedCopyLeavesRunningFunction`.

@@ -12,3 +12,6 @@ Found by a model acting as tester (model-labelled).
   `test_batch_of_applied_items_allows_the_commit` has such a worker.
 - **No exact rule exists.** Both workers have the same references. A worker can pass its batch to a function that is chosen after `run` has
   returned, so the proof in late-work-half-transfer.md applies.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). No worker is exempt any more: the case `idle_worker`
+of `test_reachable_transaction_is_refused`.

@@ -7,3 +7,7 @@
   past the version's retention. It was not kept: after any two rebuilds, `wait` then takes up to `--version-retention`, and fails with a shorter `--timeout`
   although every row has three replicas. Copying the history itself was not built; see pins.md.
 - **Test:** `DiagnosisTest.ExpectedFailureReportsHistoryOnOneReplica`. The runbook names the interval.
+
+**Present tests.** Since 89658512 an empty replica copies the history: `FileCopyTest.CopiesRowsOnceWithHistoryAndLeavesNoStagedFile`,
+`PinTest.SnapshotsSurviveRebuildOfEveryReplica`. A replica that returns after a gap in the log does not:
+`ZoneTest.ExpectedFailureOldVersionSurvivesZoneLossAfterOthersCopiedRows`.

@@ -19,3 +19,6 @@ Found by a model acting as developer (model-labelled).
 | Sets `self.tx`, 32 calls at a time | 0.09; 0.10 | 0.11; 0.07 | 0.07; 0.09 | 0.11; 0.09 |
 | Stores the transaction in a distant object, 32 at a time | 10; 13 | 9; 8 | 6; 10 | 7; 8 |
 | The same, one at a time | 7; 11 | 25; 40 | 11; 14 | 11; 34 |
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). The cases `stored_coroutine`, `large_container` and
+`deep_container` of `test_reachable_transaction_is_refused`.

@@ -49,3 +49,6 @@ and that an empty disk is refilled without an operator. So p joins in both runs.
 | A required instance ID on the command line | Every released command line stops working. `--cluster-id` already is that input, if the operator chooses a new one |
 | A file in which a node stores its instance | A node has no directory that outlives it. Without the file, as in a new container, the runs are equal again |
 | The client's instance | A new client has none |
+
+**Present tests.** Since 884370dd every server has a generated cluster ID, and no node leaves its cluster. `ClusterJoiningTest.EarlierClusterCapturesNo*` and
+`NodeIgnoresIntroductionByEarlierCluster`.

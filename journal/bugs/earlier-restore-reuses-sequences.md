@@ -21,3 +21,5 @@ The leader has the same rows and the same request in both. P4 promises that a cl
 outcome expires before it is acknowledged. So run 1 permits neither another answer nor an error, and run 2 gets "committed" too. A further
 argument, such as the instance ID, would not help, since callers of the earlier release saved only x and s.
 `ResolverTest.SequenceReusedBeforeUpgradeIsNotCommitted` is expected to fail.
+
+**Present tests.** `SequenceReusedBeforeUpgradeHasOutcomeOfLaterCommit` records the wrong answer, which is not fixed.

@@ -22,3 +22,6 @@
 - **Attempt for the revocation:** Writing the row at once and requesting a flush fixed the test, and broke no other shard test. It was not kept: the test's store
   saves its horizon only with a flush, whereas the real history cannot wait for it, so by reading the interval only gets shorter. It also adds a flush
   when disk space is short, which was not tested on a real store.
+
+**Present tests.** 89658512 replaced the lists of pins by a GC watermark in the log. `ReturnsTransactionTooOldForExpiredVersionAfterRestartAndCopy`,
+`ReportsRevocationAfterRestartsBeforeFlush` and `ReportsExpiredVersionPinnedAfterRestart`, which all pass.

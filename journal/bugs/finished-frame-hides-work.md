@@ -9,3 +9,5 @@ Found by a model acting as tester (model-labelled).
 - **Cost.** A correct function of this kind can now need the full search. Not measured.
 - **Limit.** The check knows the frames near the function and those in the collector's young generations. An older frame of a helper
   still counts as other code.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). `test_frame_of_a_handled_exception_hides_no_work`.

@@ -30,3 +30,5 @@ the second run, because the copies name the current members, so the first waits 
 would exclude the second run, and the log could then not be repaired with it.
 
 `KnownIssueTwoDeadServersWithoutDrainBlockRecovery` is the first run, and `CopiesWaitForDeadServersThatHaveSinceTakenOverLog` the second.
+
+**Present tests.** `RecoveryWaitsWhileAllOtherServersAreAbsent`.

@@ -34,3 +34,5 @@ No rule can serve both runs, and the refusal loses no data. An attempt in which 
 waited only if half of its seeds had no cluster, allowed both captures by reading, and was dropped.
 The expected failures are `KnownIssueSeedThatLeftBeforeUpgradeKeepsNodeOut`, which simulates the state after the upgrade, and
 `KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut`.
+
+**Present tests.** `NodeWithUnrecordedSeedJoinsOnceSomeSeedRuns`, `NodeJoinsDespiteEmptyServerAtFormerSeedAddress`.

@@ -8,3 +8,7 @@ Found by a model acting as tester (model-labelled).
 - **Test.** `test_runs_after_a_full_collection_share_one_visit_of_a_large_heap`.
 - **Cost.** One visit remains for each full collection during such a call. The mean of the 20 calls is 24 to 27 ms. Without that visit,
   the half transfer of promoted-work-undetected.md would return.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work).
+`test_local_variables_of_a_block_cause_no_visit_of_the_heap` and `test_check_of_a_correct_function_visits_no_older_task` bound the cost of a correct call. No
+test bounds that of a refusal, which visits the heap.

@@ -8,3 +8,6 @@ Found by a model acting as tester (model-labelled).
   iterations.
 - **Test.** `test_abandoned_generator_pipeline_commits`.
 - **Cost.** Those iterations, only while a reference to the transaction is unaccounted for.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). The case `abandon_generator_pipeline` of
+`test_correct_function_commits`.

@@ -7,3 +7,6 @@
 - **Fix:** That call also links the groups of all existing tasks.
 - **Test:** `test_group_that_precedes_the_first_connect_reports_its_run`.
 - **Cost:** The first `connect` visits every task.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run).
+`test_record_has_the_pending_commit_behind_every_wrapper`, `test_pending_commit_can_be_resolved_through_nested_wrappers`.

@@ -29,3 +29,7 @@ one run of 128 transactions with one read and one write, 32 at a time, on an ove
 | Has an `async with` block with a timeout, and a closure | 77; 85 | 78; 140 | 85; 633 |
 
 The search had been cheap for reference cycles only because it skipped most calls, and with them their mistakes.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work).
+`test_local_variables_of_a_block_cause_no_visit_of_the_heap` and `test_check_of_a_correct_function_visits_no_older_task` bound the cost of a correct call. No
+test bounds that of a refusal, which visits the heap.

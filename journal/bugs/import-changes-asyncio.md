@@ -9,3 +9,6 @@ Found by a model acting as tester (model-labelled).
   `gather`, and hash no group.
 - **Tests.** `test_import_does_not_change_asyncio` and the next two in `tests/python/test_interruption_nesting.py`.
 - **Later.** wait-for-chain-quadratic.md removes the quadratic time after `connect`.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run). The client no longer
+patches asyncio or follows its tasks: `test_client_does_not_change_asyncio`.

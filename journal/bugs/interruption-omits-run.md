@@ -14,3 +14,6 @@ Found by models acting as tester and developer (model-labelled).
 - **Cost.** `tillerkv.aio.connect` wraps five functions of Python 3.11's asyncio for the whole process. In one measurement on a busy
   machine, an expired `wait_for` without a run took 45 instead of 37 µs of CPU time. The cost is quadratic in the depth of
   nesting: cancelling 200 nested `wait_for` calls took 67 instead of 2 ms.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run).
+`test_record_has_the_pending_commit_behind_every_wrapper`, `test_pending_commit_can_be_resolved_through_nested_wrappers`.

@@ -54,3 +54,6 @@ The proof leaves room for a rule that finds only some mistakes. The first four r
 | Node.js 20: fail if promise hooks show a pending promise of the function | An argument and a closure | It refused 4 of 5 correct functions, among them a `Promise.race`, and a background function without the transaction. With `AsyncLocalStorage`, every `await` of the process took 615 to 836 ns instead of 79 to 95. |
 | Node.js 20: then look for a suspended holder in a heap snapshot | The same | It still flagged a function that reads `commitId`, and one whose sibling closure had used the transaction. It took 0.3 to 0.6 s on an empty heap, and 8 s with a million objects. |
 | asyncio: fail if the task's code names the attribute and a write | Not tried | An actor's background task does so for its own later `run`, which sets `self.tx` again. |
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). `test_reachable_transaction_is_refused`,
+`test_missing_await_fails_the_transaction`, `test_run_rejects_a_lazy_function`, and `tests/nodejs/test_late_work.py`.

@@ -24,3 +24,6 @@ Another tester, also a model, found these on real processes.
 | A new cluster on two drained machines stopped every node of the healthy one | Addresses that the node's topology records do not count. Those drained before 0.2.0 have no record, which the upgrade step for `--tables` covers | `NodeStaysWhenMostOfItsDrainedSeedsAreReused` |
 | A node that started before `init` dropped its links to those seeds, and stayed captured | It keeps the link to a seed without an instance | `NodeLeavesClusterWhenMostSeedsAreInitializedAsAnother` |
 | A stopped node sent new clients to the other nodes of the earlier cluster | It sends no node list. See also stopped-node-binds-client.md | `NodeLeavesClusterWhenMostSeedsBelongToAnother` |
+
+**Present tests.** Since 884370dd every server has a generated cluster ID, and no node leaves its cluster.
+`EarlierClusterCapturesNoNodeThroughItsOnlyRunningSeed`, `NodeJoinsItsClusterThroughMinorityOfSeeds`, `NodeWithLeftoverSeedWaitsForInitialization`.

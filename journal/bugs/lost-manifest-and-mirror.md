@@ -16,5 +16,5 @@ a failed or partial open now also remove what the replay would use: the history,
 **Cost.** Such an open reads the whole database, as can one with a missing table. No format changes.
 
 **Open.** If a lost record is that of a merge, and the history no longer has its inputs, the store stays closed and keeps its files
-(`FlushReplayTest.ExpectedFailureOpensAfterLostMergeWithoutHistory`). No table shows whether a merge had finished, or which inputs it replaced. A wrong guess would omit
+(`FlushReplayTest.ExpectedFailureOpensAfterLostCompactionWithoutHistory`). No table shows whether a merge had finished, or which inputs it replaced. A wrong guess would omit
 rows or count deltas twice.

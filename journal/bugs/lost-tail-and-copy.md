@@ -8,7 +8,7 @@ and keeps all files. Another replica rebuilds the store; without one, its shards
 **Cause.** Only these two files hold that flush's state record and range tombstones.
 
 **Fix for merged tables.** The store [replays its flushes](lost-manifest-and-mirror.md) while the history holds the merge's inputs
-(`DamagedTableTest.HistoryReplacesMergedTableWithoutTail`). The replay fails without that history, and for a flushed table, whose history file is a link to it.
+(`DamagedTableTest.HistoryReplacesCompactedTableWithoutTail`). The replay fails without that history, and for a flushed table, whose history file is a link to it.
 
 **Other fixes considered**, by reading the code; none was implemented.
 

@@ -17,3 +17,6 @@ Found by a model acting as tester (model-labelled).
 
 **Rejected attempt.** With 4,096 examined operations instead of 256, the test's function committed, and the other hot-key scenarios passed. That only moves the threshold.
 By calculation it also lets the leader's work for one large commit, and the reserved keys in its memory, grow 16-fold; the simulator does not measure that.
+
+**Present tests.** 263d1d42 [orders contended runs by age](../wound-wait.md). `HotKeyTest.FunctionThatReadsManyBusyRowsCommits`,
+`FunctionWithBusyRowsAfterManyIdleRowsCommits`.

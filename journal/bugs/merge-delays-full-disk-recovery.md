@@ -9,4 +9,4 @@
 **Fix.** A step delays both only if it has borrowed from the reserve, or leaves no room for the test write. The end of a step ends the sleep.
 The same case then resumed after 1 s, in one run.
 
-**Test.** `PersistentFaultTest.FlushesResumeDuringMergeOfDeletion`. The shorter sleep has no test of its own.
+**Test.** `PersistentFaultTest.FlushesResumeDuringCompactionOfDeletion`. The shorter sleep has no test of its own.

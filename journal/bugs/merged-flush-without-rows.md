@@ -16,10 +16,10 @@
 **Fix.** `SEQUENCE` also holds a hash of the durable state record. If the replay has reached that record's generation, it ingests the record in place of each merged
 flush without rows. It accepts a table of the second kind only if the count of flushes up to the durable record is exact.
 
-**Tests.** `FlushReplayTest`: `OpensAfterMergedFlushWithoutRows` and `OpensAfterClearWithoutRows` fail without the fix. `MergedStateRecordReplacesNoFlushWithRows` and
+**Tests.** `FlushReplayTest`: `OpensAfterCompactedFlushWithoutRows` and `OpensAfterClearWithoutRows` fail without the fix. `CompactedStateRecordReplacesNoFlushWithRows` and
 `InterruptedFlushReplacesNoMissingFlush` require a store with missing rows to stay closed.
 
 **Cost.** `SEQUENCE` grows by 8 bytes at the first open.
 
-**Limit.** Both rules need the hash, and a manifest that ends at or before `SEQUENCE`. A store with both causes stays closed (`ExpectedFailureOpensAfterMergeAndClearWithoutRows`), and so does one that loses both
+**Limit.** Both rules need the hash, and a manifest that ends at or before `SEQUENCE`. A store with both causes stays closed (`ExpectedFailureOpensAfterCompactionAndClearWithoutRows`), and so does one that loses both
 manifests again before it has merged the repeated records.

@@ -12,3 +12,6 @@
   continue.
   If the operator continues regardless, commits stop until the last table server has restarted, and a remaining earlier node reports
   that the cluster was created again.
+
+**Present tests.** de583833 made upgrades rolling, under a cluster version: `test_upgrade_rollback_and_refusal_of_old_release`,
+`ClusterUpgradeTest.RefusesUnsupportedVersionAbsentTableServerAndLowerVersion`.

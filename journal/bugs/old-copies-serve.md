@@ -36,3 +36,5 @@ log replicas are back. The first run therefore serves, and so does the second.
 No further write or sync helps, because the copy undoes everything after T. Only state outside the disks could separate the runs, or an
 operator's confirmation after every power loss, which breaks that promise. Inode numbers do not: a volume snapshot keeps them,
 and a move of the directory, which is supported, changes them. `KnownIssueOldCopiesOfAllMembersServe` is the expected failure.
+
+**Present tests.** `OldCopiesOfAllMembersServe` records the loss, which the guarantees exclude.

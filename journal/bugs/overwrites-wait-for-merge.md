@@ -7,3 +7,5 @@
   `MergeBorrowsReserveOnlyTenSecondsAfterLastFlush` failed. The change was undone.
 - **Fix:** The [disk budget](../disk-budget.md) keeps the space of unflushed writes apart, so the delay is gone.
 - **Test:** `OverwrittenDiskTest.ResumesOverwritesWithoutDelay`.
+
+**Present tests.** `OverwrittenDiskTest.ResumesOverwritesWithoutDelay`.

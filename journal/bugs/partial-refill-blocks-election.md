@@ -21,7 +21,7 @@ durable. The undone appends therefore equal lost messages. The leader uses an un
 
 ## Tests
 
-`QuorumWithUnreadableBlocksRecoversAfterPartialRefill` and `UndoneRefillKeepsCommitThatThirdMemberLacks` fail without the fix, and pass
+`QuorumWithUnreadableBlocksRecoversAfterPartialCatchUp` and `UndoneCatchUpKeepsCommitThatThirdMemberLacks` fail without the fix, and pass
 with 200 seeds.
 
 | Further check | Before | After |

@@ -23,3 +23,6 @@ left on one replica, and is lost with it: `ExpectedFailureKeepsPastSnapshotOnTwo
 **Attempt.** Starting a move only if all other working replicas stay and have the full history fixed that test. It was not kept. In the planner's model,
 growth from 3 to 6 or 9 servers took two retention periods instead of one, and to 24 three instead of two; so did drains of two and three replicas.
 The first servers of a bulk load would need disk space for that much more of it.
+
+**Present tests.** Since 89658512 a move copies the history: `ShardReplicaTest.CopiesIncomingShardWithItsHistory`, `PinTest.CopyHoldsVersionBetweenSnapshots`.
+The three tests of `ConcurrentCopyTest` remain.

@@ -17,3 +17,5 @@ each such correct call would pay for it. `test_callback_of_a_distant_older_futur
 
 **Failed attempt.** A search that always lists the oldest generation passed that test. Beside 2 million players, a correct `run` with a reference
 cycle then took 260 instead of 13 ms (medians of 5), which is search-scales-with-data.md again.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). `test_promoted_work_in_a_large_heap_fails_the_run`.

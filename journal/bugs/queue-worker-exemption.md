@@ -18,3 +18,6 @@ Found by a model acting as tester (model-labelled).
 **Open.** A worker that uses its last item only when it is cancelled, as in `finally`, is not detected. `serve_with_finally` is correct and has
 the same references, and a handler that passes the item to a function. The program can choose that function after `run` has returned, so the
 proof in late-work-half-transfer.md applies. `test_late_work_in_the_cancellation_handler_of_a_worker_fails_the_run` is expected to fail.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). No worker is exempt any more: the case `idle_worker`
+of `test_reachable_transaction_is_refused`.

@@ -16,7 +16,7 @@ another in two records, even if it descends from it.
 
 ## Test
 
-`CopyFormsNoQuorumAfterOriginalIsReadmitted` and its variant with a paused copy. `tests/model/disk_copies.pml` fails with
+`CopyFormsNoQuorumAfterOriginalIsRebound` and its variant with a paused copy. `tests/model/disk_copies.pml` fails with
 `WITHOUT_NEWEST_ID` and `WITHOUT_REVOCATION_FOR_VERIFIED_COPY`. The simulator has the new fault `fault_switch_to_copy`, but 200
 random seeds did not show the bug.
 

@@ -12,3 +12,6 @@
 - **Open:** A reservation of up to 500 ms still outlasts a shorter timeout (`TimeoutBelowShortReservationFailsNoCall`). Releasing
   those commits too was tried. It starved a function of 350 ms beside writers with a timeout of 500 ms, where every call of 7d41fee
   succeeds. The commits of a cached session carry no timeout of their call, so the fix does not apply to them.
+
+**Present tests.** 263d1d42 [orders contended runs by age](../wound-wait.md). `HotKeyLoadTest.LongReservationFailsNoCallWithShortTimeout`,
+`ExpectedFailureFunctionSlowerThanTimeoutOfWritersCommits`.

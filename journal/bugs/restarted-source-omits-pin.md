@@ -14,3 +14,7 @@
 - **Attempt:** Each server stored its pinned versions in a local row, and restored them as silent pins. That fixed the test. It was not kept: the row is as old
   as the last flush, so closed snapshots return and displace a pin that a running node repeats, which takes one fault fewer.
   `SnapshotsClosedJustBeforeRestartsDoNotDisplaceSnapshotOfPausedClient` failed. A fourth quota was not tried; it would add up to 16 reads to each chunk after a restart.
+
+**Present tests.** 89658512 replaced the lists of pins by a GC watermark in the log.
+`SnapshotCopyTest.HoldsSnapshotOfPausedClientAfterRestartOfSourcesAndTarget`, `HoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode`,
+`HoldsSnapshotThatWasPinnedOnce`, `PinOfSilentClientIsNotOpenAndExpires`.

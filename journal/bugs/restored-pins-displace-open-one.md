@@ -12,3 +12,6 @@
   A table server cannot tell them apart. `ExpectedFailureRestoredPinIsNotDisplacedByPinReleasedBeforeRestart` shows it.
 - **Attempt:** Giving that quota to the most recently renewed pins fixed the test. It was not kept, because any later pins then displace the oldest snapshot of a
   paused client: `OldestRestoredPinIsNotDisplacedByLaterRenewal` failed.
+
+**Present tests.** 89658512 replaced the lists of pins by a GC watermark in the log.
+`SnapshotCopyTest.SnapshotsClosedJustBeforeRestartsDoNotDisplaceSnapshotOfPausedClient`.

@@ -16,3 +16,6 @@ The node then has the `--tables` and the replies of a node of the earlier cluste
 Counting those seeds was the first version of the rule, and stopped every node of a healthy cluster. The order of the replies does not
 distinguish the two: in `NodeStaysWhenMostOfItsDrainedSeedsAreReused`, the healthy node also joins through one seed of three while the
 others are silent. The expected failure is `KnownIssueEarlierClusterKeepsNodeWhoseForeignSeedsAreAllRecorded`.
+
+**Present tests.** Since 884370dd every server has a generated cluster ID, and no node leaves its cluster.
+`EarlierClusterCapturesNoNodeWithSomeOfItsFormerAddresses`, `EarlierClusterCapturesNoNodeWithOnlyItsFormerAddresses`.

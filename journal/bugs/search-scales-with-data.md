@@ -10,3 +10,7 @@ Found by a model acting as tester (model-labelled).
 - **Tests.** `test_search_follows_a_bounded_number_of_references_of_a_coroutine` and `test_large_heap_is_not_listed_to_find_nearby_work`
   in `tests/python/test_distant_work.py`.
 - **Cost.** Beyond those limits, a missing `await` could commit half a transfer again; see promoted-work-undetected.md.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work).
+`test_local_variables_of_a_block_cause_no_visit_of_the_heap` and `test_check_of_a_correct_function_visits_no_older_task` bound the cost of a correct call. No
+test bounds that of a refusal, which visits the heap.

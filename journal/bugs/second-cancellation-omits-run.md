@@ -10,3 +10,6 @@ Found by a model acting as tester (model-labelled).
   for the run's own task. A group links itself to its exception, and a discarded result stands for the children of its `gather`.
 - **Tests.** `test_second_cancellation_through_a_handler_reports_the_run` and
   `test_cancellation_that_discards_the_timeout_in_a_result_reports_its_run` in `tests/python/test_interruption_nesting.py`.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run).
+`test_record_has_the_pending_commit_behind_every_wrapper`, `test_pending_commit_can_be_resolved_through_nested_wrappers`.

@@ -9,3 +9,6 @@
 - **Test:** `test_tasks_that_handle_one_exception_report_their_own_runs`.
 - **Cost:** While a shared exception is alive, it retains the frames and cancellations of all such tasks, not only those
   of the last.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run). `get_interruption`
+answers "unknown" in this case: `test_exception_that_ended_several_runs_is_unknown`.

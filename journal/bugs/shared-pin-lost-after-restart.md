@@ -8,3 +8,7 @@
 - **Tests:** `SilentPinTest.*`.
 - **Cost:** Up to 64 more IDs for each pin. Beyond those, a holder that released the pin through another node can be
   restored, which adds the version to copies until it expires.
+
+**Present tests.** 89658512 replaced the lists of pins by a GC watermark in the log.
+`SnapshotCopyTest.HoldsSnapshotOfPausedClientAfterRestartOfSourcesAndTarget`, `HoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode`,
+`HoldsSnapshotThatWasPinnedOnce`, `PinOfSilentClientIsNotOpenAndExpires`.

@@ -7,3 +7,6 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** A run registers only with its own task (interruption-omits-run.md), and the callbacks are removed in one pass. The
   two cases took 1 and 3 ms (one measurement).
 - **Test.** `test_registration_is_bounded_for_a_task_with_many_waiters` in `tests/python/test_interruption_cleanup.py`.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run). The client no longer
+patches asyncio or follows its tasks: `test_client_does_not_change_asyncio`.

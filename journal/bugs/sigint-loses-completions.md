@@ -6,3 +6,5 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** The signal handler cancelled a future between `done` and `set_result`. The exception discarded the remaining completions.
 - **Fix.** `set_result` is called without that check, and its `InvalidStateError` is ignored.
 - **Test.** `test_cancellation_by_a_signal_handler_loses_no_other_completion` in `tests/python/test_interruption_nesting.py`.
+
+**Present tests.** `test_cancellation_by_a_signal_handler_loses_no_other_completion` is now in `test_aio.py`.

@@ -13,3 +13,6 @@ fail. It can commit only if all other writers wait for its whole duration, so wi
 
 **Rejected attempt.** With reservations and holds of up to 5 s, the test's function committed. But `UnrelatedSessionCommitIsHeldOnlyBriefly` failed:
 a commit waited 5.0 s, against its bound of 3 s.
+
+**Present tests.** 263d1d42 [orders contended runs by age](../wound-wait.md). `HotKeyTest.FunctionOfUpTo1800MillisecondsCommitsAgainstFastClients`,
+`FunctionOfTwoSecondsCommitsAgainstFastClients`.

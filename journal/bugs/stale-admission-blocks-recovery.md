@@ -29,6 +29,6 @@ the step of 2^20 that `validate_epoch` always accepts.
 
 Epochs after `trust` are about a million higher.
 
-The absent member's epoch can still be the higher one: after more interrupted elections (`KnownIssueAdmissionsBeyondEpochGapBlockRecovery`
+The absent member's epoch can still be the higher one: after more interrupted elections (`ExpectedFailureBindingsBeyondEpochGapBlockRecovery`
 has 60), or, by reading, if those also followed `trust` and had the larger gap. No finite gap exceeds every unknown promise, and both options
 above risk commits, so these cases still need a second `trust`.

@@ -8,3 +8,6 @@ Found by a model acting as tester, on real processes (model-labelled).
 - **Fix.** It reports no leader, and a refusal to join with the seed and the remedy. No node that refuses to join counts as a tolerated failure.
 - **Tests.** `IntroducedNodeLeavesEarlierClusterWhenItsSeedJoinsAnother` and `DiagnosisTest.DoesNotCountNodeThatRefusesToJoin`.
 - **Cost.** None.
+
+**Present tests.** Since 884370dd every server has a generated cluster ID, and no node leaves its cluster. `NodeIgnoresIntroductionByEarlierCluster`,
+`DiagnosisTest.ForkMakesEveryServerUnreadyAndSuggestsNoTrust`.

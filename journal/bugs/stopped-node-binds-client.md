@@ -9,3 +9,6 @@ Found by a model acting as tester (model-labelled).
   A client that has an instance keeps it. Status requests are unchanged. All 10 clients now read from the later cluster.
 - **Tests.** `test_new_client_skips_surviving_node_of_recreated_cluster`, `OnlyNewClientSkipsNodeThatHasLeftCluster`.
 - **Cost.** One optional field, which earlier clients ignore. A new client learns no other addresses from such a node.
+
+**Present tests.** Since 884370dd every server has a generated cluster ID, and no node leaves its cluster.
+`test_new_client_skips_surviving_node_of_recreated_cluster`.

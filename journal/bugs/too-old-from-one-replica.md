@@ -9,3 +9,6 @@
 - **Tests:** `ReadRouterTest.WaitsForPausedReplicasWhenVersionIsBelowOneHorizon`, `TimesOutWithoutOtherReplicasWhenVersionIsBelowOneHorizon`,
   `CopyDoesNotWaitForHistoryOfReplicaWithoutTheRows`.
 - **Cost:** With two of three replicas down, a read of an expired version times out. See also two-horizons-end-snapshot.md.
+
+**Present tests.** 89658512 replaced the lists of pins by a GC watermark in the log. `WaitsForPausedReplicasWhenOneLacksVersion`,
+`TimesOutWithoutOtherReplicasWhenOneLacksVersion`, `PinTest.UnreadableSnapshotDoesNotBlockCopy`.

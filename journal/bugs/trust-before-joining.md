@@ -11,3 +11,5 @@
 - **Test:** `test_successful_trust_restores_quorum`.
 - **Cost:** The restart, which 7d41fee did not need. The tester's script makes none, and therefore still ends without a leader.
 - **Open:** Recovery without that restart: `KnownIssueSeedWithoutLogBlocksTrust` is the expected failure.
+
+**Present tests.** 884370dd fixed the open case: `TrustRestoresQuorumWithSeedWithoutLog`.

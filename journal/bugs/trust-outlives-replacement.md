@@ -42,3 +42,5 @@ other's commit. A lease or a delay does not help, since the partition can outlas
 excludes run 3. `KnownIssueOriginalOfTrustedCopyKeepsQuorum` is the expected failure.
 
 For `trust` on another member, see [trust-beside-original.md](trust-beside-original.md).
+
+**Present tests.** `OriginalOfTrustedCopyKeepsQuorum` records the loss, which the guarantees exclude.

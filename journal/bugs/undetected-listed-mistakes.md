@@ -19,3 +19,6 @@ array or a plain object. A wrapper records errors of argument binding.
 
 **Cost.** Node.js cannot see whether a generator holds the transaction, so it also refuses one that does not. See also
 heap-search.md.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). `test_reachable_transaction_is_refused`,
+`test_missing_await_fails_the_transaction`, `test_run_rejects_a_lazy_function`, and `tests/nodejs/test_late_work.py`.

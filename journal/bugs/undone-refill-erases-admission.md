@@ -6,5 +6,5 @@ that admitted a copy of a. It was refilled, but rebooted before its verification
 - **Cause.** b erased its [admissions](trust-beside-original.md) when the recovery's records were committed. The restart then undid
   those records, so b held no evidence of the copy.
 - **Fix.** During a provisional truncation the saved commit point does not advance, and only that point erases admissions.
-- **Test.** `TrustedVoterWithUndoneRefillFormsNoQuorumWithOriginal`; `disk_copies.pml` fails with `WITHOUT_RETAINED_ADMISSION`.
+- **Test.** `TrustedVoterWithUndoneCatchUpFormsNoQuorumWithOriginal`; `disk_copies.pml` fails with `WITHOUT_RETAINED_ADMISSION`.
 - **Cost.** None.

@@ -12,3 +12,6 @@ Found by a model acting as tester (model-labelled).
 - **Failed attempt.** A call with no run below it was skipped until the next `run` started. That test passed, and 400 levels of `wait_for(gather())`
   took 18 instead of 772 ms. But a task can begin to await an older `run` while the cancellation descends. That `run` was cancelled, and
   `get_interruption` returned `None` instead of its outcome. Directly nested `gather` calls also stayed quadratic.
+
+**Present tests.** afb23838 replaced the tracing of cancellations by [a record](../client-call-ends.md#the-outcome-of-an-interrupted-run). The client no longer
+patches asyncio or follows its tasks: `test_client_does_not_change_asyncio`.

@@ -10,3 +10,6 @@ Found by a model acting as tester (model-labelled).
   exception other than `TimeoutError` reaches is then missed.
 - **Open.** That committed half a transfer, so the exemption for `wait_for` was removed; see busy-worker-counted-as-idle.md.
   As in a08d667, such a worker fails every `run` whose transaction it keeps in a variable. The test's correct workers are expected failures.
+
+**Present tests.** afb23838 replaced this mechanism by [one rule](../client-call-ends.md#unawaited-work). It refuses the run by design while an idle worker
+still holds the transaction: the case `idle_worker` of `test_reachable_transaction_is_refused`.
