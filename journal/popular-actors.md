@@ -25,8 +25,12 @@ With real processes on an idle 32-core VM, 53215fa and ee19c88 ran alternately t
 197,000 (with a disturbed host), 226,000 and 225,000 after. Its p99 was unchanged, but its p99.9 at that saturation rose from about 150 to 200 ms.
 
 **Cost, and what is missed.** The other writers wait for the actor's turns, so their p99 rises to about the actor's. In the last cell
-neither design holds the load: each foreign update needs its own turn, and the backlog now falls on them alone. Turns for a whole
-hot-key queue, or one order of all reservations, are untried.
+neither design holds the load: each foreign update needs its own turn, and the backlog now falls on them alone. `ExpectedFailureOtherWritersKeepUp` shows that.
+
+**Turns for a whole hot-key queue were tried, and removed.** The runs of one queue shared a token, reserved at their first conflict, and kept the
+reservation for their successors. The last cell became 683 / 319, and at best 423 / 385 with turns of 20 to 60 ms. A trace shows why. A foreign update
+occupies the row for 13 ms, which is 52% of the time. The actor's 16 pipelined calls take about 6.5 ms, which is 41%. Each change of turns wastes another 13 ms.
+Only turns of about 200 ms would hold that load, and they would delay the actor just as long.
 
 At aa33399e, on an idle 32-core VM, an asyncio actor made 1,000 calls/s, a tenth of which read a row that another process added to 1,000 times a second.
 In three runs of 10 s, the actor's p99 was 4 ms each time, and the other writer's 4.5, 4.4 and 4.2 ms. The goal is 50 ms.

@@ -154,7 +154,7 @@ server that has been disconnected for `--dead-server-timeout`, and that leader d
 Commits wait while the second-best connected replica of some shard has more than 32 MiB of log left to apply. One slow server of
 three therefore slows nothing, unless it is a lagging log member.
 A replica that is connected but stalled or failing counts as lagging, and `tillerkv status` names
-it. After 500 ms without progress it no longer throttles commits, unless all connected replicas of a shard are stalled.
+it. After 500 ms without progress it permits 2 GiB instead, unless all connected replicas of a shard are stalled.
 If the second-best replica is far behind, as after a restart, commits proceed at half of its apply rate until it has caught up.
 A replica that has reached no log replica with newer records for 2 s counts as disconnected, and throttles nothing.
 Nor does a replica whose next record has been trimmed.

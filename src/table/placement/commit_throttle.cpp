@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 #include <utility>
 
 namespace tillerkv {
@@ -13,6 +14,8 @@ constexpr Duration kStallTimeout = 500ms;
 constexpr std::uint64_t kCreditPerLogByte = 4;
 // Without credit the nodes refuse all writes but deletions, which proceed within this lag.
 constexpr std::int64_t kMinLagBytes = std::int64_t{256} << 10;
+// The lag of a stalled replica, in multiples of max_lag_bytes. That is 2 GiB by default, half of the smallest log disk.
+constexpr std::int64_t kStalledLagFactor = 64;
 
 }  // namespace
 
@@ -52,17 +55,25 @@ void CommitThrottle::record_progress(const std::string& name, std::uint64_t appl
   } else {
     --catch_up_limit;
   }
-  server = {true, applied_index, std::max(window_limit, std::min(catch_up_limit, committed_offset + lag_bytes)),
-            stall_start, stall_start && now - *stall_start >= kStallTimeout};
+  server = {true,
+            applied_index,
+            std::max(window_limit, std::min(catch_up_limit, committed_offset + lag_bytes)),
+            stall_start,
+            stall_start && now - *stall_start >= kStallTimeout,
+            std::max<std::int64_t>(applied_offset, 0) + kStalledLagFactor * max_lag_bytes_};
 }
 
 void CommitThrottle::remove_server(const std::string& name) { servers_[name].is_connected = false; }
 
 std::optional<CommitThrottle::Limit> CommitThrottle::compute_limit() const {
   const auto is_better = [](const Progress& left, const Progress& right) {
-    return std::pair(!left.is_stalled, left.limit_offset) > std::pair(!right.is_stalled, right.limit_offset);
+    return std::tuple(!left.is_stalled, left.limit_offset, left.applied_index) >
+           std::tuple(!right.is_stalled, right.limit_offset, right.applied_index);
   };
-  const Servers::value_type* lowest = nullptr;
+  std::optional<Limit> lowest;
+  const auto lower_limit = [&](const std::string& name, std::int64_t offset) {
+    if (!lowest || offset < lowest->offset) lowest = Limit{name, offset};
+  };
   for (const auto& replicas : replica_sets_) {
     const Servers::value_type* best = nullptr;
     const Servers::value_type* second_best = nullptr;
@@ -75,10 +86,11 @@ std::optional<CommitThrottle::Limit> CommitThrottle::compute_limit() const {
       }
     }
     const Servers::value_type* limiting = second_best && !second_best->second.is_stalled ? second_best : best;
-    if (limiting && (!lowest || limiting->second.limit_offset < lowest->second.limit_offset)) lowest = limiting;
+    if (limiting) lower_limit(limiting->first, limiting->second.limit_offset);
+    if (second_best && second_best != limiting)
+      lower_limit(second_best->first, second_best->second.stalled_limit_offset);
   }
-  if (!lowest) return std::nullopt;
-  return Limit{lowest->first, lowest->second.limit_offset};
+  return lowest;
 }
 
 }  // namespace tillerkv

@@ -13,8 +13,9 @@
 namespace tillerkv {
 
 // Flow control from the shard replicas to the leader. Each connected server permits commits up to a log offset, and
-// each shard permits what its second-best connected replica does. A stalled replica does not count while another one
-// applies records, because slower commits would not help it. Performs no I/O.
+// each shard permits what its second-best connected replica does. While another one applies records, a stalled
+// replica permits a far longer lag: slower commits would not help it, but the log is not trimmed without it. Performs
+// no I/O.
 class CommitThrottle {
  public:
   struct Limit {
@@ -42,6 +43,7 @@ class CommitThrottle {
     std::int64_t limit_offset = 0;
     std::optional<Instant> stall_start;  // Since then, applied_index has been below the commit index and unchanged.
     bool is_stalled = false;
+    std::int64_t stalled_limit_offset = 0;  // Replaces limit_offset while only one other replica applies records.
   };
   using Servers = std::map<std::string, Progress>;
 

@@ -1,4 +1,6 @@
 // A leader that has cached no client row, because its predecessor failed together with both standbys.
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/owner_lease_fixture.h"
 
@@ -59,6 +61,43 @@ TEST_F(ColdLeaderTest, PreloadNeedsFewRoundTrips) {
   run_for(10ms);
 
   EXPECT_GE(probe_counts["client_row_preloaded"], kSessionCount);
+}
+
+// Expected to fail: if the surviving actors saturate the new leader, the claims get a small part of its capacity.
+TEST_F(ColdLeaderTest, ExpectedFailureTakeoverIsPromptWhileCommitsSaturateLeader) {
+  constexpr int kWriterCount = 800;
+  open_sessions_and_fail_over(/*session_count=*/10, /*preload_delay=*/1s);
+  for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
+  run_for(1s);
+  const Engine& engine = start_engine(get_follower());
+  for (const Machine& table : get_cluster().get_tables()) {
+    for (const Machine& node : get_cluster().get_nodes()) get_network().set_bandwidth(node.address, table.address, 1e6);
+  }
+  const auto measure_takeover_ms = [&](std::string_view prefix) {
+    std::vector<std::string> client_ids = make_client_ids(4000);
+    for (std::string& client_id : client_ids) client_id.insert(0, prefix);
+    const Duration start_time = get_time();
+    for (SessionResult& result : read_elements(start_claims(engine, client_ids), 60s)) {
+      sessions.push_back(require_value(std::move(result.session)));
+    }
+    return to_milliseconds(get_time() - start_time);
+  };
+  EXPECT_LT(measure_takeover_ms("idle-"), 3000);
+  bool is_stopped = false;
+  const auto repeat_commits = [&](std::string key) -> Future<void> {
+    while (!is_stopped) std::ignore = co_await set_value(engine.database, key, std::string(4000, 'v'));
+    co_return Result<void>();
+  };
+  std::vector<Future<void>> writers;
+  writers.reserve(kWriterCount);
+  for (int index = 0; index < kWriterCount; ++index) writers.push_back(repeat_commits(std::to_string(index)));
+  run_for(1s);
+
+  const std::int64_t takeover_ms = measure_takeover_ms("busy-");
+
+  is_stopped = true;
+  for (Future<void>& writer : writers) require_value(wait_for(std::move(writer)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(takeover_ms, 10'000), "takeover_ms");
 }
 
 }  // namespace

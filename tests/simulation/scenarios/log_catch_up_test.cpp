@@ -73,6 +73,22 @@ TEST_F(LogCatchUpTest, ExpectedFailureSecondFaultDuringCatchUpStallsNoCommit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency_ms, 100), "max_latency_ms");
 }
 
+// Expected to fail: the leader slows no commit for a member that has less than half of the quorum's rate.
+TEST_F(LogCatchUpTest, ExpectedFailureLagOfSlowMemberStaysBounded) {
+  for (const Machine& node : get_cluster().get_nodes()) {
+    get_network().set_bandwidth(node.address, get_table(0).address, 0.4 * kLoadBytesPerSecond);
+  }
+  const auto count_missing_records = [this] {
+    return get_monitor().get_log_status(get_table(1)).last_index() -
+           get_monitor().get_log_status(get_table(0)).last_index();
+  };
+  run_load(1s);
+  const std::uint64_t earlier_count = count_missing_records();
+  run_load(3s);
+  const std::uint64_t missing_count = count_missing_records();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(missing_count, earlier_count), "missing_count");
+}
+
 using ShortLeaseCatchUpTest = Scenario;
 
 TEST_F(ShortLeaseCatchUpTest, MemberBehindTrimmedLogCatchesUpDespiteSilentSeed) {

@@ -1,4 +1,6 @@
 // A busy cached session, a tenth of whose calls read rows that other clients write constantly.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/scenarios/cached_session_fixture.h"
 
 namespace tillerkv::simulation {
@@ -51,9 +53,12 @@ class PopularActorTest : public CachedSessionFixture, public testing::WithParamI
     latencies.push_back(get_time() - start_time);
     co_return result;
   }
+
+  // Checks the results of all calls, and the actor's latency.
+  void run_calls(std::int64_t& foreign_p99_ms);
 };
 
-TEST_P(PopularActorTest, ActorAndOtherWritersKeepUp) {
+void PopularActorTest::run_calls(std::int64_t& foreign_p99_ms) {
   ClusterOptions options = get_default_options();
   const Duration delay = std::chrono::microseconds(std::get<1>(GetParam()));
   options.network_latency = {.minimum = delay * 3 / 4, .maximum = delay * 5 / 4};
@@ -76,20 +81,36 @@ TEST_P(PopularActorTest, ActorAndOtherWritersKeepUp) {
   }
   for (Future<void>& call : calls) ASSERT_TRUE(is_success(wait_for(std::move(call))));
   EXPECT_LE(get_p99(actor_latencies) / 1ms, 50);
-  EXPECT_LE(get_p99(foreign_latencies) / 1ms, 50);
+  foreign_p99_ms = get_p99(foreign_latencies) / 1ms;
   EXPECT_EQ(get_value(*outside, "own/state"), std::to_string(kCallCount - kCallCount / 10));
   if (get_contention() == Contention::updates) {
     EXPECT_EQ(get_value(*outside, "own/gold"), std::to_string(kCallCount / 10 + foreign_latencies.size()));
   }
 }
 
+TEST_P(PopularActorTest, ActorAndOtherWritersKeepUp) {
+  std::int64_t foreign_p99_ms = 0;
+  run_calls(foreign_p99_ms);
+  EXPECT_LE(foreign_p99_ms, 50);
+}
+
 INSTANTIATE_TEST_SUITE_P(BlindWrites, PopularActorTest,
                          testing::Combine(testing::Values(Contention::adds, Contention::read_only_calls,
                                                           Contention::scans),
                                           testing::Values(150, 650, 1250)));
-// With longer delays, these updates exceed what one row can take; see journal/popular-actors.md.
 INSTANTIATE_TEST_SUITE_P(Updates, PopularActorTest,
                          testing::Combine(testing::Values(Contention::updates), testing::Values(150, 650)));
+
+using DistantPopularActorTest = PopularActorTest;
+
+// Expected to fail: each foreign update needs a turn of its own; see journal/popular-actors.md.
+TEST_P(DistantPopularActorTest, ExpectedFailureOtherWritersKeepUp) {
+  std::int64_t foreign_p99_ms = 0;
+  run_calls(foreign_p99_ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(foreign_p99_ms, 50), "foreign_p99_ms");
+}
+
+INSTANTIATE_TEST_SUITE_P(Updates, DistantPopularActorTest, testing::Values(std::tuple(Contention::updates, 1250)));
 
 }  // namespace
 }  // namespace tillerkv::simulation

@@ -203,6 +203,19 @@ TEST_F(TableManagerTest, ThrottlesOnFailingStoresAndNamesTheError) {
   EXPECT_GE(run_steps(100), 980);
 }
 
+TEST_F(TableManagerTest, BoundsLogWhileTwoStoresFail) {
+  for (const int index : {0, 1}) {
+    servers_[index].records_per_step = 0;
+    servers_[index].error = Error{ErrorCode::io_error, "the disk has failed"};
+  }
+  EXPECT_GE(run_steps(600), 5000);
+  run_steps(600);
+  EXPECT_LE(log_.commit_index - log_.trim_index, 6500);
+  EXPECT_THAT(manager_.get_throttle_reason(), HasSubstr("the disk has failed"));
+  servers_[1].records_per_step = 1000;
+  EXPECT_GE(run_steps(100), 900);
+}
+
 // Expected to fail: the full replica is the second-best one, although one full disk of three refuses no commit.
 TEST(CommitThrottleTest, ExpectedFailureIgnoresFullReplicaWhileAnotherIsDown) {
   constexpr std::int64_t kMaxLagBytes = 32 << 20;
