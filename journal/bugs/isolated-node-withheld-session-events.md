@@ -8,4 +8,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** A node without a quorum warns the clients with subscriptions too. A refused subscription or an ended stream makes the client
   probe a read of that range.
 - **Test.** `IsolatedNodeEventTest`, and `SessionEventTest.IdleEngineLeavesNodeThatReachesNoShardReplica`.
-- **Cost.** One small read after a stream ends.
+- **Cost.** One small read when a subscription fails again.

@@ -227,7 +227,8 @@ void RangeSubscriber::handle_routes(const proto::SubscriptionRoutes& routes) {
 
 void RangeSubscriber::report_failure(const RangeState& range) const {
   NodeSelector& selector = core_.get_dispatcher().get_selector();
-  if (!selector.needs_reports()) return;
+  // The first failure is usually that of one replica, and the next subscription goes to another.
+  if (range.failure_count == 0 || !selector.needs_reports()) return;
   proto::Message message;
   proto::RangeRequest& request = *message.mutable_read_request()->add_ranges();
   request.set_begin(range.bounds.begin);
