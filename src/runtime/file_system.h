@@ -26,6 +26,8 @@ class File {
   // fdatasync. After an error, earlier writes may be lost although they are readable and a later call succeeds.
   virtual Result<void> sync_data() = 0;
   virtual Result<std::uint64_t> get_size() = 0;
+  // ftruncate. A power loss before the next sync_data may undo it.
+  virtual Result<void> set_size(std::uint64_t size) = 0;
 };
 
 // Thread-safe. Creation, renaming and removal are durable after sync_directory.

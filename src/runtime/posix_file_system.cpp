@@ -59,6 +59,12 @@ class PosixFile final : public File {
     return status.st_size;
   }
 
+  Result<void> set_size(std::uint64_t size) override {
+    if (retry_interrupted([&] { return ::ftruncate(descriptor_.get_number(), static_cast<off_t>(size)); }) != 0)
+      return make_file_error("truncate", path_);
+    return {};
+  }
+
  private:
   Descriptor descriptor_;
   std::string path_;

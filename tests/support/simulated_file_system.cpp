@@ -90,6 +90,14 @@ class SimulatedFileSystem::SimulatedFile : public File {
 
   Result<std::uint64_t> get_size() override { return inode_->content.size(); }
 
+  // The discarded bytes are lost at once, which is the worst case for the caller.
+  Result<void> set_size(std::uint64_t size) override {
+    RETURN_IF_ERROR(disk_.begin_operation(path_, /*is_modifying=*/true));
+    inode_->content.resize(size);
+    inode_->durable_content.resize(std::min<std::size_t>(size, inode_->durable_content.size()));
+    return {};
+  }
+
  private:
   void check_alignment(std::uint64_t offset, const char* buffer, std::size_t size) const {
     CHECK(!is_direct_ || (offset | size | reinterpret_cast<std::uintptr_t>(buffer)) % kBlockBytes == 0);

@@ -420,7 +420,32 @@ TEST_F(LogStorageTest, NeverWritesToSegmentAfterFailedSync) {
   reopen_log();
   EXPECT_FALSE(log_.recovery.is_damaged);
   EXPECT_TRUE(log_.records.at(2) == create_record(2)->get_bytes());
-  EXPECT_TRUE(disk_.copy_image().at(get_segment_path(1)) == content);
+  EXPECT_TRUE(disk_.copy_image().at(get_segment_path(1)) == content.substr(0, kBlockBytes));
+}
+
+TEST_F(LogStorageTest, FailedAppendsAndRewritesKeepNoPreallocatedSpace) {
+  constexpr std::uint64_t kRecordCount = 20;
+  for (std::uint64_t index = 1; index <= kRecordCount; ++index) {
+    append_range(index, index);
+    ASSERT_TRUE(log_.storage->prepare_segment());
+    DiskFaults& faults = disk_.get_faults();
+    (index % 2 == 0 ? faults.sync_error_count : faults.write_error_count) = 1;
+    ASSERT_FALSE(append_record(create_record(index + 1)));
+    if (index % 3 == 0) reopen_log();
+  }
+  append_range(kRecordCount + 1, kRecordCount + 1);
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  ASSERT_TRUE(log_.storage->rewrite_segment({1, 1}, std::vector{create_record(1)}, /*trimmed_index=*/0));
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  std::uint64_t segment_bytes = 0;
+  for (const auto& [path, content] : disk_.copy_image()) {
+    if (path.starts_with("/log/segment-")) segment_bytes += content.size();
+  }
+  // Only the last segment and one spare have unused blocks.
+  EXPECT_EQ(segment_bytes, kRecordCount * kBlockBytes + 2 * options_.segment_bytes);
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.records.size(), kRecordCount + 1);
 }
 
 TEST_F(LogStorageTest, OpensSavesAndTrimsOnFullDisk) {

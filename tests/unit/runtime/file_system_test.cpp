@@ -25,6 +25,8 @@ TEST_F(FileSystemTest, ReadsWrittenBytesUpToEndOfFile) {
   EXPECT_EQ(file->read_at(3, buffer).value(), 2);
   EXPECT_EQ(buffer, "bc------");
   EXPECT_EQ(file->get_size().value(), 5);
+  ASSERT_TRUE(file->set_size(3).has_value());
+  EXPECT_EQ(file->get_size().value(), 3);
 }
 
 TEST_F(FileSystemTest, CreatesRenamesAndRemovesEntries) {

@@ -79,7 +79,7 @@ Result<void> SegmentedLog::rewrite_segment(const IndexRange& range, std::span<co
     pool_.release_file(std::move(*file), /*is_reusable=*/false);
     return result;
   }
-  info.allocated_blocks = info.end_block;
+  info.allocated_blocks = std::max(info.end_block, file->allocated_blocks);
 
   Manifest manifest = manifest_;
   const auto entry = std::ranges::find(manifest.segments, info.first_generation, &SegmentInfo::first_generation);
@@ -92,6 +92,7 @@ Result<void> SegmentedLog::rewrite_segment(const IndexRange& range, std::span<co
   index_.replace_segment(std::move(new_run));
   damaged_info.is_faulty = true;
   release_segment(damaged_info, std::exchange(files_[segment_index], std::move(file->file)));
+  shrink_faulty_segments();
   return {};
 }
 

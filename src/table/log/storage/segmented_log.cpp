@@ -103,7 +103,23 @@ Result<void> SegmentedLog::start_segment() {
                                 .first_generation = manifest_.generation + 1,
                                 .allocated_blocks = segment->allocated_blocks});
   files_.push_back(std::move(segment->file));
-  return commit_manifest(manifest_);
+  RETURN_IF_ERROR(commit_manifest(manifest_));
+  shrink_faulty_segments();
+  return {};
+}
+
+// The retention counts only records, and each failed append would otherwise keep a whole preallocated file. The next
+// call repeats a failed attempt.
+void SegmentedLog::shrink_faulty_segments() {
+  // The stored manifest then has higher end blocks.
+  if (retained_manifest_) return;
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    SegmentInfo& segment = manifest_.segments[index];
+    if (segment.is_faulty && segment.allocated_blocks > segment.end_block &&
+        files_[index]->set_size(segment.end_block * kBlockBytes)) {
+      segment.allocated_blocks = segment.end_block;
+    }
+  }
 }
 
 Result<void> SegmentedLog::commit_manifest(Manifest manifest) {

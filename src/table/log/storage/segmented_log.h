@@ -46,6 +46,7 @@
 // After a failed write or sync, the segment is marked as faulty in the manifest, with an end block that excludes the
 // failed frame. It is never written or reused again, and the next append starts another segment. No append succeeds
 // until such a manifest is durable, so a failed frame that reaches the disk later cannot supersede a successful one.
+// The file is then truncated to that end block.
 #pragma once
 
 #include <atomic>
@@ -105,6 +106,8 @@ class SegmentedLog final : public LogStorage {
   bool is_retained(const SegmentInfo& segment) const;
   bool needs_new_segment(std::uint64_t frame_blocks) const;
   Result<void> start_segment();
+  // Frees the blocks after their end blocks. Call it only after a successful commit_manifest.
+  void shrink_faulty_segments();
   // Makes `manifest` durable under a new generation, and then current.
   Result<void> commit_manifest(Manifest manifest);
   void release_segment(const SegmentInfo& info, std::shared_ptr<File> file);
