@@ -44,6 +44,9 @@ class LogDisk {
   std::optional<IndexRange> find_segment_records(std::uint64_t index) const {
     return storage_->find_segment_records(index);
   }
+  std::optional<IndexRange> find_rewrite_range(std::uint64_t index) const {
+    return storage_->find_rewrite_range(index);
+  }
   // These call the methods of LogStorage once, and may precede the pending writes.
   void retire_segments(std::function<void(const Result<RetiredSegments>&)> callback);
   void remove_retired_segments(const RetiredSegments& segments, ResultCallback callback);

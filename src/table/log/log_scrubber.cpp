@@ -88,7 +88,7 @@ void LogScrubber::start_repair() {
   repair_ = Repair{};
   disk_.close_segment(last_repair_index_, [this](const Result<void>& result) {
     if (!result) return finish_repair(result);
-    const std::optional<IndexRange> segment = disk_.find_segment_records(last_repair_index_);
+    const std::optional<IndexRange> segment = disk_.find_rewrite_range(last_repair_index_);
     if (!segment) return finish_repair({});
     if (segment->last > durable_commit_index_) {
       return finish_repair(make_error(ErrorCode::unavailable, "record {} is not committed", segment->last));

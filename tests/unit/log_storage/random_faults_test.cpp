@@ -12,7 +12,7 @@ namespace {
 
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(std::uint64_t seed) : scheduler_(seed) {
+  RandomFaultRun(std::uint64_t seed, bool rewrites_segments) : scheduler_(seed), rewrites_segments_(rewrites_segments) {
     options_.segment_bytes = random_.draw_integer(1, 16) * kBlockBytes;
   }
 
@@ -37,6 +37,7 @@ class RandomFaultRun {
   }
 
   int get_append_count() const { return append_count_; }
+  int get_rewrite_count() const { return rewrite_count_; }
 
  private:
   void inject_fault() {
@@ -83,6 +84,7 @@ class RandomFaultRun {
       } else {
         check_read();
       }
+      if (rewrites_segments_ && random_.draw_bool(0.1)) rewrite_segment();
       block_running_loop(1us);
     }
   }
@@ -100,7 +102,7 @@ class RandomFaultRun {
 
   void append_records() {
     std::uint64_t index = get_last_index() + 1;
-    if (random_.draw_bool(0.1)) index = random_.draw_integer(trim_index_ + 1, index);
+    if (random_.draw_bool(0.1)) index = random_.draw_integer(std::max(trim_index_, commit_index_) + 1, index);
     if (random_.draw_bool(0.02)) index += 5;
     std::vector<LogRecordPtr> records;
     RecordMap model = possible_logs_[0];
@@ -113,6 +115,22 @@ class RandomFaultRun {
     ++append_count_;
     possible_logs_[0] = std::move(model);
     confirm_write();
+  }
+
+  // Leaves the content unchanged, whether or not it succeeds.
+  void rewrite_segment() {
+    const RecordMap model = remove_trimmed(possible_logs_[0]);
+    // A failed append may have replaced the records.
+    if (model.empty() || possible_logs_.size() > 1) return;
+    const std::uint64_t index = random_.draw_element(model).first;
+    if (!storage_->close_segment(index)) return;
+    const IndexRange range = storage_->find_rewrite_range(index).value();
+    commit_index_ = std::max(commit_index_, range.last);
+    std::vector<LogRecordPtr> records;
+    for (auto entry = model.lower_bound(range.first); entry != model.upper_bound(range.last); ++entry) {
+      records.push_back(LogRecord::parse(entry->second).value());
+    }
+    rewrite_count_ += storage_->rewrite_segment(range, records, trim_index_).has_value();
   }
 
   void save_state() {
@@ -135,6 +153,7 @@ class RandomFaultRun {
   }
 
   SimulatedScheduler scheduler_;
+  const bool rewrites_segments_;
   SimulatedRandom& random_ = scheduler_.get_random();
   SimulatedNetwork network_{scheduler_};
   SimulatedFileSystem disk_{scheduler_};
@@ -145,9 +164,11 @@ class RandomFaultRun {
   std::vector<RecordMap> possible_logs_ = {RecordMap()};
   std::vector<std::string> possible_states_ = {""};
   std::uint64_t trim_index_ = 0;
+  std::uint64_t commit_index_ = 0;  // No append replaces the records through it.
   std::uint64_t write_count_ = 0;
   std::uint64_t epoch_ = 0;
   int append_count_ = 0;
+  int rewrite_count_ = 0;
 };
 
 // With --gtest_shuffle and --gtest_repeat, each repetition runs other seeds.
@@ -157,12 +178,23 @@ TEST(LogStorageRandomFaultsTest, RecoversAcknowledgedWritesAndNeverReportsDamage
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
   int append_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    RandomFaultRun run(seed);
+    RandomFaultRun run(seed, /*rewrites_segments=*/false);
     run.run_incarnations(40);
     ASSERT_FALSE(HasFailure()) << "seed=" << seed;
     append_count += run.get_append_count();
   }
   EXPECT_GT(append_count, 1000);
+}
+
+TEST(LogStorageRandomFaultsTest, RewritesOfSegmentsChangeNoRecord) {
+  int rewrite_count = 0;
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    RandomFaultRun run(seed, /*rewrites_segments=*/true);
+    run.run_incarnations(40);
+    ASSERT_FALSE(HasFailure()) << "seed=" << seed;
+    rewrite_count += run.get_rewrite_count();
+  }
+  EXPECT_GT(rewrite_count, 100);
 }
 
 }  // namespace

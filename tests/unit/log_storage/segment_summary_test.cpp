@@ -117,6 +117,27 @@ TEST_F(SegmentSummaryTest, RewriteOfSegmentSurvivesPowerLossOrErrorAtEveryStep) 
   check_records();
 }
 
+// Records 7 and 8 of the second segment, and all later ones, are replaced from every offset in the next segments.
+TEST_F(SegmentSummaryTest, RewriteLeavesNoGapBeforeReplacedRecords) {
+  for (std::uint64_t replaced_last_index = 8; replaced_last_index <= 17; ++replaced_last_index) {
+    SCOPED_TRACE(replaced_last_index);
+    expected_records_.clear();
+    edit_image([](auto& image) { image.clear(); });
+    ASSERT_TRUE(log_.storage->prepare_segment());
+    for (std::uint64_t index = 1; index <= replaced_last_index; ++index) append_record(index, 0);
+    for (std::uint64_t index = 7; index <= 40; ++index) append_record(index, index - 1, /*epoch=*/2);
+    if (replaced_last_index % 2 == 0) reopen_log();
+    const IndexRange range = log_.storage->find_rewrite_range(5).value();
+    std::vector<LogRecordPtr> records;
+    for (std::uint64_t index = range.first; index <= range.last; ++index) {
+      records.push_back(*LogRecord::parse(expected_records_.at(index)));
+    }
+    ASSERT_TRUE(log_.storage->rewrite_segment(range, records, /*trimmed_index=*/0));
+    reopen_log();
+    check_records();
+  }
+}
+
 TEST_F(SegmentSummaryTest, RewrittenSegmentStaysRetired) {
   append_committed_records(4);
   const RetiredSegments segments = log_.storage->retire_segments().value();

@@ -38,8 +38,8 @@ struct RetiredSegments {
 };
 
 // The durable state of a log replica: consecutive records in recycled, preallocated segments, and one small state
-// blob. All calls block. One thread writes; others may concurrently call find_segment_records, read_records,
-// verify_records and prepare_segment.
+// blob. All calls block. One thread writes; others may concurrently call find_segment_records, find_rewrite_range,
+// read_records, verify_records and prepare_segment.
 //
 // A write that returns success is durable. After a failed write the storage stays usable: the caller assumes the
 // earlier content, later writes never depend on the failed one, and recovery may or may not find it.
@@ -89,10 +89,11 @@ class LogStorage {
   // Removes the quarantined segments, and the retired ones that are trimmed. Returns `unavailable` if one of
   // `segments` remains.
   virtual Result<void> remove_retired_segments(const RetiredSegments& segments) = 0;
-  // Ensures that no further record is appended to the segment that holds record `index`.
+  // Ensures that no further record is appended to the segments of find_rewrite_range(index).
   virtual Result<void> close_segment(std::uint64_t index) = 0;
-  // Atomically replaces the closed segment that holds exactly `range` by a new file with `records`. They must be the
-  // committed records of `range`, and may omit those through `trimmed_index`, to which it trims the log first.
+  // Atomically replaces the closed segments of `range`, a result of find_rewrite_range, by a new file with `records`.
+  // They must be the committed records of `range`, and may omit those through `trimmed_index`, to which it trims the
+  // log first.
   virtual Result<void> rewrite_segment(const IndexRange& range, std::span<const LogRecordPtr> records,
                                        std::uint64_t trimmed_index) = 0;
   // Counts successful appends and state saves. Recovery never finds a lower count unless the disk lost a write.
@@ -100,6 +101,9 @@ class LogStorage {
 
   // Returns the records of the segment that holds record `index`, if it is stored.
   virtual std::optional<IndexRange> find_segment_records(std::uint64_t index) const = 0;
+  // Extends that range by the following segments that begin with replaced records. A rewrite omits replaced records, so
+  // recovery would find a gap before those segments.
+  virtual std::optional<IndexRange> find_rewrite_range(std::uint64_t index) const = 0;
   // Verifies the blocks of about `max_bytes` of records, from the first stored one that is not below `first_index`.
   virtual Verification verify_records(std::uint64_t first_index, std::size_t max_bytes) = 0;
   // Returns consecutive records from `first_index`: at least one, then more up to about `max_bytes`.

@@ -13,7 +13,11 @@ constexpr std::uint64_t kMaxPaddingBytes = 8 << 20;
 void RecordIndex::add_records(Run frame) {
   const std::scoped_lock lock(mutex_);
   if (!runs_.empty() && frame.first_index > runs_.back().get_end_index()) runs_.clear();
-  while (!runs_.empty() && runs_.back().first_index >= frame.first_index) runs_.pop_back();
+  for (; !runs_.empty() && runs_.back().first_index >= frame.first_index; runs_.pop_back()) {
+    const Run& replaced = runs_.back();
+    frame.has_replaced_prefix |= replaced.segment_generation == frame.segment_generation &&
+                                 (replaced.has_replaced_prefix || replaced.first_index > frame.first_index);
+  }
   if (!runs_.empty()) {
     Run& last = runs_.back();
     last.locations.resize(frame.first_index - last.first_index);
@@ -32,8 +36,9 @@ void RecordIndex::remove_segments_before(std::uint64_t segment_generation) {
 
 void RecordIndex::replace_segment(Run segment) {
   const std::scoped_lock lock(mutex_);
-  Run& run = *std::ranges::find(runs_, segment.segment_generation, &Run::segment_generation);
-  run = std::move(segment);
+  const auto run = std::ranges::find(runs_, segment.segment_generation, &Run::segment_generation);
+  *run = std::move(segment);
+  runs_.erase(run + 1, std::ranges::find(run + 1, runs_.end(), run->get_end_index(), &Run::first_index));
 }
 
 std::uint64_t RecordIndex::get_first_index() const {
@@ -46,6 +51,14 @@ std::optional<IndexRange> RecordIndex::find_segment_records(std::uint64_t index)
   const auto run = std::ranges::upper_bound(runs_, index, std::less<>(), &Run::get_end_index);
   if (run == runs_.end() || index < run->first_index) return std::nullopt;
   return IndexRange{run->first_index, run->get_end_index() - 1};
+}
+
+std::optional<IndexRange> RecordIndex::find_rewrite_range(std::uint64_t index) const {
+  const std::scoped_lock lock(mutex_);
+  const auto run = std::ranges::upper_bound(runs_, index, std::less<>(), &Run::get_end_index);
+  if (run == runs_.end() || index < run->first_index) return std::nullopt;
+  const auto end = std::ranges::find(run + 1, runs_.end(), false, &Run::has_replaced_prefix);
+  return IndexRange{run->first_index, std::prev(end)->get_end_index() - 1};
 }
 
 std::optional<std::uint64_t> RecordIndex::find_segment_after(std::uint64_t index) const {

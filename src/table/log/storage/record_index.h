@@ -21,6 +21,8 @@ class RecordIndex {
     std::shared_ptr<File> file;
     std::uint64_t first_index = 0;
     std::vector<RecordLocation> locations;
+    // The file begins with replaced records above first_index. They continue those of the preceding files.
+    bool has_replaced_prefix = false;
 
     std::uint64_t get_end_index() const { return first_index + locations.size(); }
   };
@@ -29,12 +31,15 @@ class RecordIndex {
   void add_records(Run frame);
   // Removes the segments below `segment_generation`.
   void remove_segments_before(std::uint64_t segment_generation);
-  // Replaces the records of the segment with the same generation. Only the first segment may begin at a later index.
+  // Replaces the records of the segment with the same generation, and the later segments that `segment` covers. Only
+  // the first segment may begin at a later index.
   void replace_segment(Run segment);
 
   // Returns 0 if no record is stored.
   std::uint64_t get_first_index() const;
   std::optional<IndexRange> find_segment_records(std::uint64_t index) const;
+  // As in LogStorage.
+  std::optional<IndexRange> find_rewrite_range(std::uint64_t index) const;
   // Returns the generation of the first segment that has a record after `index`, if any.
   std::optional<std::uint64_t> find_segment_after(std::uint64_t index) const;
   // Returns the records from `first_index` in its segment, up to about `max_bytes`, unless it is not stored.

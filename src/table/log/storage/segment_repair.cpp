@@ -41,9 +41,12 @@ LogStorage::Verification SegmentedLog::verify_records(std::uint64_t first_index,
 
 Result<void> SegmentedLog::close_segment(std::uint64_t index) {
   if (retained_manifest_) return make_error(ErrorCode::unavailable, "the log has an unreadable segment");
-  const auto run = index_.find_records(index, 0);
-  if (!run || run->segment_generation != manifest_.segments.back().first_generation) return {};
-  return start_segment();
+  const auto range = index_.find_rewrite_range(index);
+  return range && is_in_last_segment(range->last) ? start_segment() : Result<void>();
+}
+
+bool SegmentedLog::is_in_last_segment(std::uint64_t index) const {
+  return index_.find_segment_after(index - 1) == manifest_.segments.back().first_generation;
 }
 
 Result<void> SegmentedLog::rewrite_segment(const IndexRange& range, std::span<const LogRecordPtr> records,
@@ -51,8 +54,8 @@ Result<void> SegmentedLog::rewrite_segment(const IndexRange& range, std::span<co
   RETURN_IF_ERROR(trim_records(trimmed_index));
   const auto run = index_.find_records(range.first, 0);
   if (!run && range.last <= trimmed_index) return {};
-  if (!run || index_.find_segment_records(range.first) != range || records.empty() || retained_manifest_ ||
-      run->segment_generation == manifest_.segments.back().first_generation ||
+  if (!run || index_.find_rewrite_range(range.first) != range || records.empty() || retained_manifest_ ||
+      is_in_last_segment(range.last) ||
       records.front()->get_header().index > std::max(range.first, trimmed_index + 1)) {
     return make_error(ErrorCode::unavailable, "the segment with records {} to {} has changed", range.first, range.last);
   }
@@ -81,17 +84,27 @@ Result<void> SegmentedLog::rewrite_segment(const IndexRange& range, std::span<co
   }
   info.allocated_blocks = std::max(info.end_block, file->allocated_blocks);
 
+  // This includes the segments before the next record whose records have all been replaced.
+  const std::uint64_t end_generation =
+      index_.find_segment_after(range.last).value_or(index_.find_segment_after(range.last - 1).value_or(0) + 1);
   Manifest manifest = manifest_;
   const auto entry = std::ranges::find(manifest.segments, info.first_generation, &SegmentInfo::first_generation);
-  const std::size_t segment_index = entry - manifest.segments.begin();
-  SegmentInfo damaged_info = std::exchange(*entry, info);
+  const auto end = std::ranges::lower_bound(manifest.segments, end_generation, {}, &SegmentInfo::first_generation);
+  const std::ptrdiff_t segment_index = entry - manifest.segments.begin();
+  std::vector<SegmentInfo> replaced_segments(entry, end);
+  *entry = info;
+  manifest.segments.erase(entry + 1, end);
   if (result = commit_manifest(std::move(manifest)); !result) {
     uncertain_files_.push_back(std::move(*file));
     return result;
   }
   index_.replace_segment(std::move(new_run));
-  damaged_info.is_faulty = true;
-  release_segment(damaged_info, std::exchange(files_[segment_index], std::move(file->file)));
+  for (SegmentInfo& segment : replaced_segments) {
+    segment.is_faulty = true;
+    release_segment(segment, std::move(files_[segment_index]));
+    files_.erase(files_.begin() + segment_index);
+  }
+  files_.insert(files_.begin() + segment_index, std::move(file->file));
   shrink_faulty_segments();
   return {};
 }

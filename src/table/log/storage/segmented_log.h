@@ -80,6 +80,9 @@ class SegmentedLog final : public LogStorage {
   std::optional<IndexRange> find_segment_records(std::uint64_t index) const override {
     return index_.find_segment_records(index);
   }
+  std::optional<IndexRange> find_rewrite_range(std::uint64_t index) const override {
+    return index_.find_rewrite_range(index);
+  }
   Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) override;
   Result<void> prepare_segment() override;
 
@@ -104,6 +107,8 @@ class SegmentedLog final : public LogStorage {
   std::size_t count_old_segments(std::span<const SegmentInfo> segments) const;
   void summarize_old_segments(std::uint64_t commit_index);
   bool is_retained(const SegmentInfo& segment) const;
+  // Record `index` must be stored.
+  bool is_in_last_segment(std::uint64_t index) const;
   bool needs_new_segment(std::uint64_t frame_blocks) const;
   Result<void> start_segment();
   // Frees the blocks after their end blocks. Call it only after a successful commit_manifest.
