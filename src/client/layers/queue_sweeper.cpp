@@ -37,7 +37,7 @@ Future<void> QueueSweeper::sweep_page(const QueueRows& rows, Transaction transac
   bool has_outdated_row = false;
   std::size_t byte_count = 0;
   for (std::size_t index = 0; index < page->size(); ++index) {
-    const Result<std::optional<StoredMessage>> message = co_await loads[index];
+    const Result<std::optional<StoredMessage>> message = co_await std::move(loads[index]);
     const auto& [key, value] = (*page)[index];
     byte_count += key.size() + value.size() + (message && *message ? (*message)->value.size() : 0);
     if (!message || *message) continue;
