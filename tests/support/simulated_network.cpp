@@ -247,7 +247,11 @@ void SimulatedNetwork::write_output(const SocketPtr& socket) {
   if (peer && socket->loop && !socket->is_reset && !socket->output.empty()) {
     const Duration latency = options_.latency.draw_delay(scheduler_.get_random());
     for (std::string& payload : socket->output) {
-      scheduler_.extend_trace(XXH3_64bits(payload.data(), payload.size()));
+      // A status holds maps, whose entries Protocol Buffers encodes in a random order.
+      const bool is_status =
+          SimulatedFrame{socket->machine.address, peer->machine.address, socket->service, payload}.get_type() ==
+          proto::Message::kNodeStatus;
+      scheduler_.extend_trace(is_status ? payload.size() : XXH3_64bits(payload.data(), payload.size()));
       peer->unread_bytes += payload.size();
       if (payload.size() > kMaxFrameBytes) abort_socket(socket, /*should_notify_peer=*/true);
       const auto transfer = socket->machine.enqueue_frame(peer->machine, payload.size(), scheduler_.get_time());
