@@ -11,7 +11,7 @@ namespace tillerkv {
 
 std::function<std::uint64_t(std::string_view)> create_keyed_hash(std::string_view secret) {
   constexpr std::size_t kKeyBytes = 16;
-  const auto lock = lock_openssl();
+  const OpenSslLock lock;
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   CHECK(EVP_Digest(secret.data(), secret.size(), digest.data(), nullptr, EVP_sha256(), nullptr) == 1);
   const OpenSslPointer<EVP_MAC, EVP_MAC_free> algorithm(EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_SIPHASH, nullptr));

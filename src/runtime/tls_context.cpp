@@ -119,7 +119,7 @@ Result<TlsFiles> TlsFiles::read_directory(const std::string& directory) {
 Result<TlsContext> TlsContext::load_directory(const std::string& directory) {
   const Result<TlsFiles> files = TlsFiles::read_directory(directory);
   RETURN_IF_ERROR(files);
-  const auto lock = lock_openssl();
+  const OpenSslLock lock;
   ERR_clear_error();
   TlsContext result;
   result.files_ = *files;

@@ -47,7 +47,7 @@ const BIO_METHOD* TlsSession::get_bio_method() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, bool is_accepting) {
-  const auto lock = lock_openssl();
+  const OpenSslLock lock;
   ssl_.reset(SSL_new(&context.get_native_context()));
   BIO* bio = BIO_new(get_bio_method());
   CHECK(ssl_ != nullptr && bio != nullptr);
@@ -58,7 +58,7 @@ TlsSession::TlsSession(const TlsContext& context, bool is_accepting) {
 }
 
 Result<bool> TlsSession::continue_handshake(std::string_view input, std::string& output) {
-  const auto lock = lock_openssl();
+  const OpenSslLock lock;
   input_ = input;
   output_ = &output;
   const int result = SSL_do_handshake(ssl_.get());
@@ -81,6 +81,7 @@ Result<bool> TlsSession::continue_handshake(std::string_view input, std::string&
 }
 
 Result<void> TlsSession::encrypt_bytes(std::string_view plaintext, std::string& output) {
+  register_openssl_thread();
   record_count_ += plaintext.size() / kMaxRecordBytes + 1;
   if (record_count_ >= kRecordsPerKey && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
     record_count_ = 0;
@@ -94,6 +95,7 @@ Result<void> TlsSession::encrypt_bytes(std::string_view plaintext, std::string& 
 }
 
 Result<std::string_view> TlsSession::decrypt_bytes(std::string_view input, std::span<char> buffer) {
+  register_openssl_thread();
   CHECK_LE(input.size() + kMaxRecordBytes, buffer.size());
   std::size_t total_bytes = 0;
   for (input_ = input; !input_.empty();) {
