@@ -10,5 +10,6 @@
 If the input was published and the prefix is empty, the repetition cannot be told from a deliberate second import. The command then changes nothing and fails, since success would mislead the second kind of caller.
 
 **Tests.** `test_repetition_changes_nothing_after_rows_are_consumed`, with 0 and 40 later jobs.
+A tester of this fix found that a repeated empty part still began a second job, which the other parts then joined: `test_repeated_empty_part_begins_no_second_import`.
 
 **Cost and limits.** A deliberate second import of the same input needs another `--job`. A repetition after more than 4,096 other parts is not recognized.

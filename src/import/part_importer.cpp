@@ -123,8 +123,9 @@ Future<void> PartImporter::reserve_range() {
       co_return {};
     }
     CO_RETURN_IF_ERROR(emptiness);
-    // The repetition of an interrupted command cannot be told from a deliberate second import.
-    if (published && published->row_count() > 0) {
+    // The repetition of an interrupted command cannot be told from a deliberate second import. Only an import
+    // without any row may begin again; an empty part would let the others join it.
+    if (published && (published->row_count() > 0 || plan_.part_count > 1)) {
       co_return make_error(ErrorCode::invalid_argument,
                            "import job {} published this input at version {}, and its rows have been deleted since; "
                            "nothing was changed. To import it a second time, pass another --job",

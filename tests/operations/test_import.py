@@ -178,6 +178,18 @@ def test_repetition_changes_nothing_after_rows_are_consumed(cluster, tmp_path, l
     assert read_prefix(cluster, prefix.encode()) == sorted(rows)
 
 
+def test_repeated_empty_part_begins_no_second_import(cluster, tmp_path):
+    parts = [[], [(b"twice/row", b"")]]
+    options = ["import", "--prefix", "twice/", "--job", "twice", "--part"]
+    commands = [[*options, f"{index}/2", write_file(tmp_path / str(index), rows)] for index, rows in enumerate(parts)]
+    for command in commands:
+        require_success(cluster, *command)
+    require_success(cluster, "clear", "twice/row")
+    for command in commands:
+        assert "published this input" in require_failure(cluster, *command)
+    assert read_prefix(cluster, b"twice/") == []
+
+
 @pytest.mark.parametrize("is_from_backup", [False, True])
 def test_appended_rows_follow_those_of_another_cluster(start_cluster, tmp_path, is_from_backup):
     def append_rows(cluster, values):
@@ -230,6 +242,7 @@ def test_abort_frees_the_range_and_the_files(cluster, large_input, is_paused):
         assert "was aborted" in process.communicate(timeout=60)[1]
     require_success(cluster, "set", "large/key", "value")
     assert read_prefix(cluster, b"large/") == [(b"large/key", b"value")]
+    require_success(cluster, "clear", "large/key")
     wait_until(lambda: count_staged_files(cluster) == 0, "the removal of the staged files")
 
 
