@@ -8,7 +8,8 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 | 057b4ae | The baseline for performance figures |
 | 05028c2 | Release 0.1.0 |
 | 7d41fee | The release after it, which has no number of its own |
-| 32570ad | Release 0.2.0. All later commits belong to 0.3.0 |
+| 32570ad | Release 0.2.0 |
+| 6a666fef | Release 0.3.0. All later commits belong to 0.4.0 |
 
 ## Decisions
 
