@@ -108,6 +108,11 @@ void LogApplier::open_store() {
   maintenance_timer_->start(kMaintenanceInterval);
   repairer_.set_writer(writer_.get());
   repairer_.advance_repair();
+  if (!repairer_.is_awaiting_flush()) return;
+  // The first record may stop the store again, at other damage, which is located only after this repair.
+  const Result<void> flush = store_->flush_writes();
+  if (!flush && flush.error().code != ErrorCode::out_of_space) return record_error(flush.error());
+  repairer_.advance_repair();
 }
 
 void LogApplier::handle_store_error(std::uint64_t store_generation, const Error& error) {

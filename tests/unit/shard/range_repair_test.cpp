@@ -182,6 +182,18 @@ TEST_F(RangeRepairTest, RepairsReplicasThatAtomicMutationsOfDamagedRowsHaveStopp
   expect_intact_replicas();
 }
 
+TEST_F(RangeRepairTest, RepairEndsAlthoughFurtherDamageStopsStoreBeforeItsFlush) {
+  for (const std::string key : {"k100", "k400"}) {
+    get_damage('a').push_back({key, get_successor_key(key)});
+    cluster.commit_mutations({{MutationType::set_max, key, "wwwwwwww"}});
+    // The store has been reopened, and its erasure of the range is not yet durable.
+    cluster.scheduler.run_for(500ms);
+  }
+  cluster.run_commits(30s);
+  EXPECT_THAT(get_damage('a'), testing::IsEmpty());
+  expect_intact_replicas();
+}
+
 TEST_F(RangeRepairTest, RepairRevivesNoRowOfUnassignedRange) {
   cluster.commit_mutations({{MutationType::clear_range, "k500", "l"}});
   cluster.change_shards({{"", "abc"}, {"k500", "bc"}});

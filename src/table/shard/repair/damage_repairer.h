@@ -65,6 +65,7 @@ class DamageRepairer {
   void set_writer(ShardWriter* writer);
   // Executes the step that is due, if any.
   void advance_repair();
+  bool is_awaiting_flush() const { return phase_ == Phase::flushing; }
 
  private:
   void handle_location(Result<FileDamage>& damage);
