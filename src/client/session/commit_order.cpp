@@ -35,9 +35,13 @@ bool CommitOrder::is_undecided(std::uint64_t caller_sequence) const {
   return std::ranges::find(caller_commits_, caller_sequence, &CallerCommit::sequence) != caller_commits_.end();
 }
 
-void CommitOrder::record_submission(std::uint64_t caller_sequence) {
-  const auto commit = std::ranges::find(caller_commits_, caller_sequence, &CallerCommit::sequence);
-  ++(commit != caller_commits_.end() ? *commit : caller_commits_.emplace_back(caller_sequence)).pending_count;
+void CommitOrder::record_submission(std::uint64_t caller_sequence, std::uint64_t position) {
+  auto commit = std::ranges::find(caller_commits_, caller_sequence, &CallerCommit::sequence);
+  if (commit == caller_commits_.end()) {
+    const auto successor = std::ranges::upper_bound(caller_commits_, position, {}, &CallerCommit::position);
+    commit = caller_commits_.emplace(successor, caller_sequence, position);
+  }
+  ++commit->pending_count;
 }
 
 void CommitOrder::record_ending(std::uint64_t sequence, Ending ending) {

@@ -22,13 +22,16 @@ class CommitOrder {
   static bool check_predecessors(const std::shared_ptr<SessionState>& session, std::uint64_t sequence);
   bool is_undecided(std::uint64_t caller_sequence) const;
 
-  // Each call with a caller-owned sequence is followed by one of record_ending.
-  void record_submission(std::uint64_t caller_sequence);
+  // Numbers the first calls of `commit`. Those that time out while they wait are submitted in any order.
+  std::uint64_t allocate_position() { return ++last_position_; }
+  // Each call with a caller-owned sequence is followed by one of record_ending. `position` is from allocate_position.
+  void record_submission(std::uint64_t caller_sequence, std::uint64_t position);
   void record_ending(std::uint64_t sequence, Ending ending);
 
  private:
   struct CallerCommit {
     std::uint64_t sequence;
+    std::uint64_t position;
     std::size_t pending_count = 0;  // Of the calls that submit it.
     bool is_unknown = false;
   };
@@ -37,7 +40,8 @@ class CommitOrder {
   void record_decision(std::uint64_t sequence);
 
   std::set<std::uint64_t> unknown_session_sequences_;  // They precede all of `caller_commits_`.
-  std::list<CallerCommit> caller_commits_;             // The undecided ones, in the order of their first submission.
+  std::list<CallerCommit> caller_commits_;             // The undecided ones, by position.
+  std::uint64_t last_position_ = 0;
   bool is_requesting_ = false;
 };
 

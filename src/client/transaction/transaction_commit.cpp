@@ -90,6 +90,7 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     }
     // Every later call uses this identity, however this one ends.
     has_caller_id_ = true;
+    if (session_) order_position_ = session_->commit_order.allocate_position();
     const std::lock_guard lock(mutex_);
     commit_id_ = caller_id;
   }
@@ -183,7 +184,9 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   if (session_ && caller_id) {
     ordered_sequence_ = caller_id->sequence;
     was_ordered_ = true;
-    if (!is_session_sequence(ordered_sequence_)) session_->commit_order.record_submission(ordered_sequence_);
+    if (!is_session_sequence(ordered_sequence_)) {
+      session_->commit_order.record_submission(ordered_sequence_, order_position_);
+    }
   }
   if (Result<void> checked = check_commit_preconditions(); !checked) {
     if (caller_id && is_refusal(checked.error().code)) {

@@ -234,7 +234,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::vector<std::uint64_t> deferred_watch_ids_;
   CommitCallback commit_callback_;      // Set while a commit is in progress.
   std::uint64_t ordered_sequence_ = 0;  // Of that commit, once the session's CommitOrder awaits its ending.
-  bool was_ordered_ = false;            // That has known the caller's sequence.
+  std::uint64_t order_position_ = 0;    // In that order, if the caller owns the sequence.
+  bool was_ordered_ = false;            // That order has known the caller's sequence.
   bool has_submitted_ = false;          // The reads have been given to a commit or validation.
   bool has_caller_id_ = false;          // The caller has chosen commit_id_.
   bool is_decided_ = false;

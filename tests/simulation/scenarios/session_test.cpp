@@ -164,6 +164,21 @@ TEST_F(SessionTest, UnknownCommitsWithCallerSequencesCanBeRepeatedInOrder) {
   EXPECT_EQ(get_value(database, "state"), "3");
 }
 
+TEST_F(SessionTest, RepeatedCommitsKeepTheirOrderIfTheirTimeoutsExpireInReverse) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  const Session session = require_value(wait_for(database.open_session("actor")));
+  std::array commits{StateCommit(session, 1, "1"), StateCommit(session, 2, "2"), StateCommit(session, 3, "3")};
+  intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) { return is_commit_of(frame, "actor"); });
+  std::array calls{commits[0].start_commit(60ms), commits[1].start_commit(40ms), commits[2].start_commit(20ms)};
+  for (auto& call : calls) ASSERT_EQ(get_result_name(wait_for(std::move(call))), "unknown_outcome");
+  release_frames();
+  EXPECT_TRUE(is_success(wait_for(commits[0].start_commit())));
+  EXPECT_TRUE(is_success(wait_for(commits[2].start_commit())));
+  EXPECT_EQ(get_result_name(wait_for(commits[1].start_commit())), "aborted");
+  EXPECT_EQ(get_value(database, "state"), "3");
+}
+
 TEST_F(SessionTest, FencedSessionAbortsNoSequenceThatItsSuccessorRepeats) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   const std::array databases{connect_client(get_follower(0)), connect_client(get_follower(1))};
