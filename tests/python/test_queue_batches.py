@@ -4,6 +4,7 @@ import asyncio
 import logging
 import subprocess
 import sys
+import time
 
 import pytest
 from local_cluster import wait_until
@@ -114,3 +115,44 @@ def test_cancelled_consumer_returns_its_messages_unused(db, shared_cluster, conc
     asyncio.run(cancel_consumer())
     drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
     assert read_values(db, b"log/") == values
+
+
+@pytest.mark.parametrize("cache_ranges", [[], [(b"a", b"z")]])
+def test_cancellation_between_two_attempts_of_a_run_uses_no_attempt(db, shared_cluster, cache_ranges):
+    async def cancel_consumer():
+        async def cause_conflict(tx, message):
+            await tx.get(b"gold")
+            db.run(lambda other: other.add(b"gold", 1))
+            tx.set(b"gold", b"")
+            consumer.cancel()
+            raise LookupError("the run repeats this attempt, because its read is outdated")
+
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            session = await database.open_session(b"consumer", cache_ranges=cache_ranges)
+            consumer = asyncio.create_task(session.consume(b"mail", cause_conflict, 1e6, max_attempts=1))
+            await asyncio.wait([consumer])
+            assert consumer.cancelled()
+
+    db.run(lambda tx: tx.enqueue(b"mail", b"1"))
+    asyncio.run(cancel_consumer())
+    drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
+    assert read_values(db, b"log/") == [b"1"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the timeouts of a batch run while a handler blocks")
+def test_wait_for_a_handler_that_blocks_the_event_loop_uses_no_attempt(db, shared_cluster, caplog):
+    async def block_batch(tx, message):
+        started_values.add(message.value)
+        if message.value == b"slow":
+            while len(started_values) < 2:
+                await asyncio.sleep(0.001)
+            time.sleep(1.1)  # Exceeds the timeout of consume.
+            has_blocked.set()
+        await has_blocked.wait()
+        log_message(tx, message)
+
+    caplog.set_level(logging.CRITICAL)
+    started_values, has_blocked = set(), asyncio.Event()
+    db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"slow", b"1")])
+    drain_queue(db, shared_cluster, b"mail", block_batch, timeout=1, max_attempts=1, concurrency=8)
+    assert read_values(db, b"log/") == [b"1"]

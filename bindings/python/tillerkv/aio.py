@@ -478,6 +478,20 @@ class _TransactionSource(_common.SourceBase):
                 _common.log_handler_error(queue, error)
                 await _wait_for(consumer.release_claim(claim))
 
+        async def handle_batch(claims: list[bytes]) -> None:
+            calls = [asyncio.create_task(handle_claim(claim)) for claim in claims]
+            try:
+                await asyncio.wait(calls)
+            except asyncio.CancelledError:
+                if not is_runner_closing():  # That cancels all tasks, and lets their runs finish.
+                    for claim, call in zip(claims, calls):
+                        # Its run may be outside call_handler, as between two attempts.
+                        if call.cancel():
+                            consumer.release_claim(claim)
+                await asyncio.gather(*calls, return_exceptions=True)
+                raise
+            await asyncio.gather(*calls)
+
         if not callable(handler):
             raise TypeError(f"handler must be a function, not {handler!r:.100}")
         consumer = _native.QueueConsumer(self._source, queue, max_attempts, concurrency, timeout)
@@ -485,7 +499,7 @@ class _TransactionSource(_common.SourceBase):
         cancel_count = task.cancelling() if task else 0
         try:
             while claims := await _wait_for(consumer.claim_messages()):
-                await asyncio.gather(*map(handle_claim, claims))
+                await handle_batch(claims)
         finally:
             consumer.stop_claims()
 
