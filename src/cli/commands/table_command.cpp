@@ -201,7 +201,7 @@ void add_table_command(CLI::App& app) {
       ->check([](const std::string& path) { return path.empty() ? "" : check_local_path(path); });
   add_mebibytes_option(command, "--log-retention-mib", options.log.retention_bytes,
                        "Log that a log member keeps, so that absent servers can replay it")
-      ->default_str("a tenth of its disk, or a quarter of one without rows");
+      ->default_str("a tenth of its disk, or a quarter of one without rows, up to four times the memory");
   command.add_flag("--accept-empty-log", arguments->accepts_empty_log,
                    "Start although --log-dir has changed and holds no log, because the old log is lost");
   command
