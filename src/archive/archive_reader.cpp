@@ -45,6 +45,9 @@ KeyRange clip_to_key_space(const KeyRange& range) {
   return {range.begin, std::min(range.end, std::string(kKeySpaceEnd))};
 }
 
+// See ArchiveManifest::select_readable_slices.
+bool is_uncopied_import(const proto::BackupFile& file) { return file.is_lost() && file.number() == 0; }
+
 class Reader final : public ArchiveReader {
  public:
   explicit Reader(std::shared_ptr<Target> target) : target_(std::move(target)) {}
@@ -99,7 +102,9 @@ class Reader final : public ArchiveReader {
       RETURN_IF_ERROR(check_is_restorable(version));
       const std::vector<BackupFilePtr> files = manifest_.list_log_files({version, version + 1});
       lock.unlock();
-      return files.empty() ? version : find_batch_end_in_file(target_, *files.front(), version);
+      // Each file begins with a batch, so the last version before a damaged file needs no read of it.
+      if (files.empty() || files.front()->after_version() == version) return version;
+      return find_batch_end_in_file(target_, *files.front(), version);
     });
   }
 
@@ -112,9 +117,10 @@ class Reader final : public ArchiveReader {
     for (const FileSlice& slice : *slices) ++slice_counts[slice.file];
     std::vector<ArchivePartition> partitions;
     for (std::size_t index = 0; const auto& [slice_range, file] : *slices) {
+      const bool is_import = is_uncopied_import(*file);
       if (index++ % group_size == 0 || partitions.back().is_lost != file->is_lost() ||
-          slice_range.begin == kSystemKeyBegin) {
-        partitions.push_back({.range = slice_range, .is_lost = file->is_lost()});
+          partitions.back().is_uncopied_import != is_import || slice_range.begin == kSystemKeyBegin) {
+        partitions.push_back({.range = slice_range, .is_lost = file->is_lost(), .is_uncopied_import = is_import});
       }
       partitions.back().range.end = slice_range.end;
       if (file->is_lost()) {
@@ -144,7 +150,7 @@ class Reader final : public ArchiveReader {
       RETURN_IF_ERROR(slices);
       Version oldest_version = version;
       for (const FileSlice& slice : *slices) {
-        if (slice.file->is_lost() && slice.file->number() == 0) {
+        if (is_uncopied_import(*slice.file)) {
           return make_error(
               ErrorCode::range_lost,
               "version {} of {} is not restorable in {}: the rows that version {} imported are not archived", version,
@@ -258,6 +264,8 @@ class Reader final : public ArchiveReader {
         const proto::BackupFile file = *entry.second;
         lock.unlock();
         Result<Version> version = find_first_version_since(target_, file, time_ms);
+        // A time before the first commit of a damaged file needs no read of it.
+        if (!version && time_ms <= file.first_time_ms()) return file.after_version();
         RETURN_IF_ERROR(version);
         return *version - 1;
       }

@@ -37,7 +37,7 @@ struct ArchiveSummary {
   bool is_continuous = false;
   // Ascending. Empty until the first copy of all rows is complete. A one-time backup has one, of one version.
   std::vector<RestorableInterval> intervals;
-  // Ascending, and not empty. Each restorable interval is inside one of them.
+  // Ascending, and not empty. They omit the log files that the writer has found damaged or missing.
   std::vector<LogInterval> log_intervals;
   std::uint64_t instance_id = 0;  // Of the cluster; 0 if it is unknown.
   HistoryPoint history_point;
@@ -50,9 +50,10 @@ struct ArchiveSummary {
 struct ArchivePartition {
   KeyRange range;
   std::uint64_t row_count = 0;
-  std::uint64_t byte_count = 0;  // Of packed rows.
-  bool is_lost = false;          // The cluster had lost the range, so read_rows fails for it.
-  Version lost_version = 0;      // If is_lost: every version from this one on lacks some of the range.
+  std::uint64_t byte_count = 0;     // Of packed rows.
+  bool is_lost = false;             // The cluster had lost the range, so read_rows fails for it.
+  Version lost_version = 0;         // If is_lost: every version from this one on lacks some of the range.
+  bool is_uncopied_import = false;  // If is_lost: the cause is an import whose rows the archive lacks instead.
 };
 
 // The views are valid during the visit. Mutations are packed (visit_mutations), in order of application.

@@ -164,12 +164,19 @@ std::vector<RestorableInterval> ArchiveManifest::list_intervals_between_gaps(boo
 
 std::vector<LogInterval> ArchiveManifest::list_log_intervals() const {
   if (!header_.has_state()) return {{header_.version(), header_.version()}};
+  std::vector<LogInterval> missing_intervals;
+  for (const proto::ArchiveGap& gap : get_state().gaps()) {
+    if (!gap.is_import()) missing_intervals.push_back({gap.first_version() - 1, gap.copy_version()});
+  }
+  for (const auto& [version, file] : log_files_) {
+    if (file->is_damaged()) missing_intervals.push_back({file->after_version(), version});
+  }
+  std::ranges::sort(missing_intervals, {}, &LogInterval::after_version);
   std::vector<LogInterval> intervals;
   Version after_version = get_state().log_after_version();
-  for (const proto::ArchiveGap& gap : get_state().gaps()) {
-    if (gap.is_import()) continue;
-    if (after_version < gap.first_version()) intervals.push_back({after_version, gap.first_version() - 1});
-    after_version = std::max(after_version, gap.copy_version());
+  for (const LogInterval& missing : missing_intervals) {
+    if (after_version <= missing.after_version) intervals.push_back({after_version, missing.after_version});
+    after_version = std::max(after_version, missing.last_version);
   }
   intervals.push_back({after_version, get_state().last_version()});
   return intervals;

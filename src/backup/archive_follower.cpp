@@ -159,7 +159,11 @@ class Follower {
   Result<void> refill_lost_range(const ArchiveSummary& summary) {
     const KeyRange& range = lost_ranges_.front();
     options_.report_progress(fmt::format("the standby cluster has lost the range {}", quote_range(range)));
-    if (!is_cursor_lost_ && list_intact_partitions(archive_, range, cursor_.version())) {
+    // The rows of a version inside a closed gap can need a damaged file.
+    const auto interval =
+        std::ranges::lower_bound(summary.intervals, cursor_.version(), {}, &RestorableInterval::max_version);
+    const bool is_in_closed_gap = interval != summary.intervals.end() && interval->min_version > cursor_.version();
+    if (!is_cursor_lost_ && !is_in_closed_gap && list_intact_partitions(archive_, range, cursor_.version())) {
       return import_range(range, cursor_.version());
     }
     if (summary.intervals.empty() || summary.intervals.back().max_version < cursor_.version()) {

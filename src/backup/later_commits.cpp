@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "client/feed/log_page.h"
+#include "protocol/cluster_id.h"
 
 namespace tillerkv {
 namespace {
@@ -30,6 +31,8 @@ std::optional<LogInterval> find_next_interval(const ArchiveSummary& summary, Ver
 Result<HistoryRelation> compare_backup(const client::RawClient& client, const ArchiveSummary& summary) {
   const Result<ClusterHistory> history = confirm_history(client).wait();
   RETURN_IF_ERROR(history);
+  // A backup of an early release has no instance ID, and only the name of its cluster.
+  if (!are_cluster_ids_compatible(summary.cluster_id, history->cluster_id)) return HistoryRelation::other_cluster;
   return compare_history(summary.instance_id, summary.history_point, *history);
 }
 

@@ -121,7 +121,7 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
     return reply->known_point().version();
   };
   const Result<Version> version = load_rows();
-  if (version) return RestoreResult{backup_version, layout->sum_totals(), *version};
+  if (version) return RestoreResult{backup_version, layout->sum_totals(), *version, list_lost_partitions(*partitions)};
   return make_error(version.error().code, "{}; the restore may be incomplete: repeat this command",
                     version.error().message);
 }

@@ -11,6 +11,8 @@ struct RestoreResult {
   Version backup_version = 0;  // The rows are those of the backup's cluster at this version.
   TransferTotals totals;
   Version version = 0;  // From which the cluster holds the rows; 0 until the last part ends.
+  // Those that a full restore has left empty. The writer may have copied an import since.
+  std::optional<std::vector<ArchivePartition>> skipped_partitions;
 };
 
 struct ClusterRestoreOptions {

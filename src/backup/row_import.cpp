@@ -132,14 +132,17 @@ Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan
   return {};
 }
 
-std::vector<KeyRange> list_lost_partitions(std::span<const ArchivePartition> partitions) {
-  std::vector<KeyRange> ranges;
+std::vector<ArchivePartition> list_lost_partitions(std::span<const ArchivePartition> partitions) {
+  std::vector<ArchivePartition> lost;
   for (const ArchivePartition& partition : partitions) {
     if (!partition.is_lost) continue;
-    if (ranges.empty() || ranges.back().end != partition.range.begin) ranges.push_back(partition.range);
-    ranges.back().end = partition.range.end;
+    if (lost.empty() || lost.back().range.end != partition.range.begin ||
+        lost.back().is_uncopied_import != partition.is_uncopied_import) {
+      lost.push_back(partition);
+    }
+    lost.back().range.end = partition.range.end;
   }
-  return ranges;
+  return lost;
 }
 
 Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive, const KeyRange& range) {
@@ -190,12 +193,14 @@ Result<std::vector<ArchivePartition>> list_intact_partitions(const ArchiveReader
                                                              Version version) {
   Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, version);
   RETURN_IF_ERROR(partitions);
-  const std::vector<KeyRange> lost_ranges = list_lost_partitions(*partitions);
-  if (lost_ranges.empty()) return partitions;
+  const std::vector<ArchivePartition> lost = list_lost_partitions(*partitions);
+  if (lost.empty()) return partitions;
   const Result<std::optional<Version>> intact_version = find_intact_version(archive, range);
   RETURN_IF_ERROR(intact_version);
-  return make_error(ErrorCode::range_lost, "the range {} was lost before version {} of the backup; {}",
-                    quote_range(lost_ranges.front()), version,
+  const bool is_import = lost.front().is_uncopied_import;
+  return make_error(ErrorCode::range_lost, "the range {} {} before version {} of the backup{}; {}",
+                    quote_range(lost.front().range), is_import ? "was imported" : "was lost", version,
+                    is_import ? ", and the writer has not copied the rows of that version" : "",
                     *intact_version ? fmt::format("the newest intact version is {}", **intact_version)
                                     : "none of its versions is intact");
 }

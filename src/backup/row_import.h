@@ -54,8 +54,8 @@ Result<Version> import_rows(const Database& database, ImportPlan plan, const Ran
 // job has an empty range.
 Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan, Duration timeout);
 
-// Returns the ascending ranges that the archive's cluster had lost.
-std::vector<KeyRange> list_lost_partitions(std::span<const ArchivePartition> partitions);
+// Returns the lost partitions in key order, and joins the ranges of adjacent ones that have the same cause.
+std::vector<ArchivePartition> list_lost_partitions(std::span<const ArchivePartition> partitions);
 
 // Returns the newest restorable version at which the archive lacks no part of `range`, if there is one.
 Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive, const KeyRange& range);

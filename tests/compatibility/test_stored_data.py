@@ -92,6 +92,15 @@ def test_cluster_version_can_be_raised(expected, tmp_path):
         check_cluster(cluster, expected)
 
 
+def test_lost_shard_restore_accepts_backup_only_on_its_own_cluster(expected, tmp_path):
+    (tmp_path / "other").mkdir()
+    for directory, expected_text in ((tmp_path, '"ranges":[]'), (tmp_path / "other", "another cluster")):
+        with open_cluster(directory, find_base_port()) as cluster:
+            cluster.wait_until_healthy()
+            command = cluster.build_command("restore", tmp_path / "backup", "--lost-shards", "--force")
+            assert expected_text in subprocess.run(command, capture_output=True, text=True, timeout=300).stdout
+
+
 def consume_queue(cluster, queue):
     """Returns the values of its messages."""
     with tillerkv.connect(cluster.addresses) as db:

@@ -156,10 +156,10 @@ class BackgroundCommand(contextlib.AbstractContextManager):
 
 
 @contextlib.contextmanager
-def start_slow_restore(cluster, *arguments, stderr=None):
+def start_slow_restore(cluster, *arguments, stdout=None, stderr=None):
     """Yields a restore of 1 MiB/s once it has reserved its range, and kills it afterwards."""
     command = cluster.build_command("restore", *arguments, "--max-mib-per-second", 1, "--threads", 1)
-    with subprocess.Popen(command, stderr=stderr, text=True) as process:
+    with subprocess.Popen(command, stdout=stdout, stderr=stderr, text=True) as process:
         try:
             wait_until(lambda: cluster.get_status()["imports"], "the reservation", timeout=300)
             yield process

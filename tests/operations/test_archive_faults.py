@@ -4,6 +4,7 @@ import json
 import os
 import random
 import resource
+import signal
 import subprocess
 import time
 
@@ -20,10 +21,12 @@ from archive_support import (
 )
 from local_cluster import wait_until
 from process_support import BINARY, find_base_port
+from restore_support import start_slow_restore
 from s3_stub import start_s3_stub
 from test_archive import commit_rows, get_metric
 from test_backup import read_rows, require_failure, require_success
 from test_import import write_file
+from test_standby_cluster import start_follower, wait_until_replayed
 
 
 def test_writer_is_ready_only_after_it_has_replaced_missing_files(start_cluster, tmp_path):
@@ -69,6 +72,8 @@ def test_uncopied_import_costs_only_its_range(start_cluster, tmp_path):
             writer.kill()
     assert scan_backup(target, "--prefix", "item/") == [(b"item/1", b"sword")]
     assert "range_lost" in run_offline("scan", "--backup", target, "--prefix", "catalog/").stdout
+    verification = run_offline("restore", target, "--verify-only", "--version", version)
+    assert verification.returncode == 3 and "the writer has not copied" in verification.stdout
     require_success(cluster, "clear", "item/1")
     require_success(cluster, "restore", target, "--prefix", "item/", "--yes")
     assert read_rows(cluster, b"item/") == [(b"item/1", b"sword")]
@@ -78,6 +83,59 @@ def test_uncopied_import_costs_only_its_range(start_cluster, tmp_path):
     result = require_success(restored, "restore", target, "--force")
     assert result["lost_ranges"] == [{"begin": "catalog/", "end": "catalog0"}]
     assert read_rows(restored) == [(b"first", b"row"), (b"item/1", b"sword")]
+
+
+def test_forced_restore_reports_skipped_import_that_the_writer_copies_meanwhile(start_cluster, tmp_path):
+    cluster, restored, target = start_cluster(), start_cluster(), tmp_path / "archive"
+    rows = [(b"catalog/%02d" % index, random.randbytes(250_000).hex().encode()) for index in range(12)]
+    with tillerkv.connect(cluster.addresses) as db:
+        commit_rows(db, {b"%s/%d" % (name, index): bytes(500_000) for name in (b"a", b"z") for index in range(6)})
+        with start_archiver(cluster, target):
+            pass
+        require_success(cluster, "import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+        version = commit_rows(db, {b"item": b""})
+        command = ["prlimit", "--fsize=2000000", *cluster.build_command("backup", target, "--continuous")]
+        with subprocess.Popen(command) as writer:
+            try:
+                wait_until(lambda: is_restorable(target, "--prefix", "item", "--version", version), "the later commit")
+            finally:
+                writer.kill()
+        log_paths = list(target.glob("*.log"))
+        with start_slow_restore(restored, target, "--force", "--timeout", 600, stdout=subprocess.PIPE) as restore:
+            restore.send_signal(signal.SIGSTOP)
+            # The restore loads the new manifest after its read of a merged file has failed.
+            with start_archiver(cluster, target):
+                wait_until(
+                    lambda: commit_rows(db, {b"item": b""}) and not any(path.exists() for path in log_paths),
+                    "the merge of the log files",
+                    timeout=300,
+                )
+            restore.send_signal(signal.SIGCONT)
+            result = json.loads(restore.communicate(timeout=300)[0])
+    assert result["lost_ranges"] == [{"begin": "catalog/", "end": "catalog0"}]
+    assert not any(key.startswith(b"catalog/") for key, _ in read_rows(restored))
+
+
+def test_missing_log_file_blocks_no_restore_of_earlier_version_and_no_follower(start_cluster, tmp_path):
+    cluster, standby, target = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(cluster, target):
+        with start_follower(cluster, standby, target):
+            version = require_success(cluster, "set", "item/1", "sword")["version"]
+            wait_until_replayed(cluster, standby)
+        expected_rows, earlier_paths = read_rows(cluster), set(target.glob("*.log"))
+        last_version = json.loads(run_offline("restore", target, "--verify-only").stdout)["max_version"]
+        wait_for_version(target, require_success(cluster, "clear", "item/1")["version"])
+    for path in set(target.glob("*.log")) - earlier_paths:
+        path.unlink()
+    with start_archiver(cluster, target), start_follower(cluster, standby, target):
+        require_success(standby, "promote", "--timeout", 240)
+    assert read_rows(standby) == read_rows(cluster)
+    # The live log has the commit of the missing file, so the restore needs no --force.
+    require_success(cluster, "restore", target, "--prefix", "item/", "--version", version, "--yes")
+    assert dict(read_rows(cluster))[b"item/1"] == b"sword"
+    restored = start_cluster()
+    require_success(restored, "restore", target, "--version", last_version)
+    assert read_rows(restored) == expected_rows
 
 
 def test_step_of_all_clocks_expires_nothing_and_hides_no_lag(start_cluster, tmp_path, monkeypatch):

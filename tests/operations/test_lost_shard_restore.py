@@ -7,7 +7,7 @@ import tillerkv
 from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
 from lost_shard_support import find_user_shard, kill_shard_replicas, kill_user_shard
-from restore_support import SHORT_LOG, Workload, trim_log
+from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success
 from test_import import generate_rows, write_file
 from test_standby_cluster import start_follower, wait_until_replayed
@@ -130,5 +130,20 @@ def test_follower_refills_lost_range_of_standby_cluster_before_promotion(start_c
         shard = lose_shard(standby) if has_system_rows else lose_shard(standby, select_shard=find_user_shard)
         wait_for_version(archive, require_success(source, "set", shard["begin"] + "/later", "value")["version"])
         follower.process.send_signal(signal.SIGCONT)
+        require_success(standby, "promote", "--timeout", 240)
+    assert read_rows(standby) == read_rows(source)
+
+
+def test_follower_reloads_if_refill_of_standby_cluster_needs_missing_row_file(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6, *FAST_MOVES), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 2500, 10_000))
+        require_success(source, "import", "--prefix", "p/", path)
+        wait_until_replayed(source, standby)
+    lose_shard(standby, select_shard=find_user_shard)
+    require_success(source, "set", "later", "value")
+    for path in archive.glob("*.rows"):
+        path.unlink()
+    with start_archiver(source, archive), BackgroundCommand(standby, "restore", archive, "--follow"):
         require_success(standby, "promote", "--timeout", 240)
     assert read_rows(standby) == read_rows(source)

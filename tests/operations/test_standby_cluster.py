@@ -189,6 +189,21 @@ def test_promotion_needs_force_while_later_commits_wait_for_copy_of_import(start
             assert "add --force" in require_failure(standby, "promote", "--timeout", 5)
 
 
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="a follower does not replay past an uncopied import")
+def test_forced_promotion_keeps_commits_after_uncopied_import(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
+    with start_archiver(source, archive, "--max-mib-per-second", 1) as archiver:
+        with start_follower(source, standby, archive):
+            require_success(source, "import", "--prefix", "p/", path)
+            require_success(source, "set", "later", "value")
+            wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
+            archiver.kill()
+            require_failure(standby, "promote", "--timeout", 5)
+            require_success(standby, "promote", "--force")
+    assert dict(read_rows(standby, b"later"))[b"later"] == b"value"
+
+
 def test_promotion_and_followers_wait_while_archive_is_unmounted(start_cluster, tmp_path):
     source, standby, archive, mount = start_cluster(), start_cluster(), tmp_path / "archive", tmp_path / "mount"
     assert "has no manifest" in require_failure(standby, "restore", mount, "--follow")

@@ -85,12 +85,21 @@ void TimeTracker::add_record(const RecordHeader& header, Instant arrival_time) {
   if (header.commit_time_ms == 0) return;
   const auto time_ms = static_cast<double>(header.commit_time_ms);
   // In the commits that preceded the first sample, a step shows as a time that falls behind the history time.
-  if (last_record_ && last_record_->last_version <= first_sample_.version) {
-    const double elapsed_ms =
-        static_cast<double>(header.history_time_ms) - static_cast<double>(last_record_->history_time_ms);
-    expected_time_ms_ += elapsed_ms * (1 - kMaxDriftRate);
+  if (last_record_.value_or(header).last_version <= first_sample_.version) {
+    const auto advance_time = [&](double start_time_ms, std::uint64_t history_time_ms) {
+      const double elapsed_ms = static_cast<double>(header.history_time_ms) - static_cast<double>(history_time_ms);
+      return start_time_ms + elapsed_ms * (1 - kMaxDriftRate);
+    };
+    if (last_record_) {
+      expected_time_ms_ = advance_time(expected_time_ms_, last_record_->history_time_ms);
+    } else if (state_.history_time_ms() != 0) {
+      // expiry_time_ms is at most the commit time of the last archived record.
+      expected_time_ms_ = advance_time(static_cast<double>(state_.expiry_time_ms()), state_.history_time_ms());
+    }
+    // The archive already holds all commits through opening_time_ms_.
+    if (!last_record_) expected_time_ms_ = std::max(expected_time_ms_, static_cast<double>(opening_time_ms_));
     if (time_ms + kMaxClockStepMs < expected_time_ms_) {
-      add_ambiguous_times(std::min(opening_time_ms_, first_sample_.clock_time_ms),
+      add_ambiguous_times(std::min({opening_time_ms_, first_sample_.clock_time_ms, header.commit_time_ms}),
                           std::max(header.commit_time_ms, first_sample_.clock_time_ms));
       expected_time_ms_ = 0;
     }

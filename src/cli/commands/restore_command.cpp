@@ -47,6 +47,9 @@ class RestoreCommand {
     version = version_.value_or(*version);
     const Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(get_whole_key_space(), *version);
     RETURN_IF_ERROR(partitions);
+    for (const ArchivePartition& partition : *partitions) {
+      if (partition.is_uncopied_import) RETURN_IF_ERROR(list_intact_partitions(archive_, partition.range, *version));
+    }
     const Result<RowLayout> layout =
         scan_partitions(create_range_reader(archive_, *version), *partitions, options_, {}, LostRanges::skip);
     RETURN_IF_ERROR(layout);
@@ -138,7 +141,8 @@ class RestoreCommand {
   }
 
   Json describe_result(const RestoreResult& result) const {
-    Json json = describe_transfer(archive_, result.backup_version, result.totals, start_time_);
+    Json json =
+        describe_transfer(archive_, result.backup_version, result.totals, start_time_, result.skipped_partitions);
     json["version"] = result.version != 0 ? Json(result.version) : Json();
     return json;
   }

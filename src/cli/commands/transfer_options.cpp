@@ -52,13 +52,18 @@ Result<ExitCode> run_abort(const ClientArguments& client, const std::string& job
 }
 
 Json describe_transfer(const ArchiveReader& archive, Version backup_version, const TransferTotals& totals,
-                       Instant start_time) {
+                       Instant start_time, std::optional<std::vector<ArchivePartition>> partitions) {
   const ArchiveSummary summary = archive.get_summary();
-  const std::vector<ArchivePartition> partitions =
-      archive.list_partitions(get_whole_key_space(), backup_version).value_or(std::vector<ArchivePartition>());
+  if (!partitions) {
+    partitions =
+        archive.list_partitions(get_whole_key_space(), backup_version).value_or(std::vector<ArchivePartition>());
+  }
   Json lost_ranges = Json::array();
-  for (const KeyRange& range : list_lost_partitions(partitions)) {
-    print_diagnostic(fmt::format("the backup lacks the rows in {}, which its cluster had lost", quote_range(range)));
+  for (const ArchivePartition& partition : list_lost_partitions(*partitions)) {
+    const KeyRange& range = partition.range;
+    print_diagnostic(fmt::format(
+        "the backup lacks the rows in {}, which {}", quote_range(range),
+        partition.is_uncopied_import ? "were imported, and which the writer had not copied" : "its cluster had lost"));
     lost_ranges.push_back({{"begin", encode_text(range.begin)}, {"end", encode_text(range.end)}});
   }
   return {{"backup_id", fmt::format("{:016x}", summary.backup_id)},

@@ -19,8 +19,8 @@ TransferOptions get_transfer_options(const TransferArguments& arguments);
 // Calls abort_import, and prints its result.
 Result<ExitCode> run_abort(const ClientArguments& client, const std::string& job_name, const KeyRange& range,
                            bool is_json);
-// Also warns of the ranges that the backup lacks.
+// Also warns of the lost ones among `partitions`, which are by default those that `backup_version` has now.
 Json describe_transfer(const ArchiveReader& archive, Version backup_version, const TransferTotals& totals,
-                       Instant start_time);
+                       Instant start_time, std::optional<std::vector<ArchivePartition>> partitions = {});
 
 }  // namespace tillerkv::cli

@@ -195,6 +195,19 @@ TEST_F(LostRangeTest, ReadsAndWatchesOfRefilledRangeFailAtEarlierVersion) {
   EXPECT_TRUE(is_success(wait_for(lost_snapshot.get(range.end))));
 }
 
+// The topology lists the last 32 ended jobs, and so forgets the refill.
+TEST_F(LostRangeTest, ReadBeforeRefillFailsAfterManyImports) {
+  kill_replicas(format_key(0));
+  declare_replicas_lost();
+  const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+  refill_lost_range(get_leader(), format_key(0));
+  for (int index = 0; index < 34; ++index) {
+    const std::string prefix = fmt::format("zone/{}/", index);
+    import_row(get_leader(), {.job_name = prefix, .range = get_prefix_range(prefix), .replaces_rows = true}, prefix);
+  }
+  EXPECT_EQ(get_result_name(wait_for(snapshot.get(format_key(0)))), "transaction_too_old");
+}
+
 TEST_F(LostRangeTest, ErasedServersRetireAndRestOfClusterDrainsAndTrimsAfterRefill) {
   kill_replicas(format_key(0));
   for (Machine* table : replicas_) {

@@ -64,6 +64,34 @@ TEST_F(ArchiveFaultTest, EachMissingFileBecomesAGapThatANewCopyEnds) {
   }
 }
 
+TEST_F(ArchiveFaultTest, MissingLogFileCostsNoEarlierVersionTimeOrOtherCommit) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(7);
+  const auto files = writer->inspect_manifest(&ArchiveManifest::get_log_files);
+  for (const Version file_version : {4, 7}) target->objects.erase(get_file_name(*files.at(file_version)));
+  const auto check_earlier_version = [&] {
+    EXPECT_EQ(open_reader()->find_batch_end(3), 3);
+    EXPECT_EQ(open_reader()->find_version_at_time(commits[4].time_ms - 1), 3);
+    EXPECT_EQ(open_reader()->find_version_at_time(commits[4].time_ms), 4);
+    EXPECT_THAT(describe_result(restore_rows(*open_reader(), 4)), StartsWith("corruption"));
+  };
+  check_earlier_version();
+  ASSERT_TRUE(writer->mark_missing_files());
+  copy_missing_rows();
+  check_earlier_version();
+
+  const std::unique_ptr<ArchiveReader> reader = open_reader();
+  std::vector<Version> versions;
+  for (const LogInterval& interval : reader->get_summary().log_intervals) {
+    ASSERT_TRUE(reader->read_commits(get_whole_key_space(), interval.after_version, interval.last_version,
+                                     OutsideMutations::none, [&](const ArchivedCommit& commit) {
+                                       versions.push_back(commit.version);
+                                       return Result<void>();
+                                     }));
+  }
+  EXPECT_THAT(versions, testing::ElementsAre(2, 3, 5, 6, 8));
+}
+
 TEST_F(ArchiveFaultTest, AbsentTargetMarksNoFile) {
   ASSERT_TRUE(start_archive());
   archive_writes(1);

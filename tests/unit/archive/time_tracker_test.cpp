@@ -119,6 +119,27 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(WriterCase::running, WriterCase::same_step, WriterCase::absent_during_step,
                                      WriterCase::absent_until_later, WriterCase::killed_after_step)));
 
+TEST_F(TimeTrackerTest, RefusesTimesOfIdleClusterWhoseClockWasBehindDuringAbsenceOfWriter) {
+  for (const std::int64_t sampled_idle_ms : {0, 10'000}) {
+    run_cluster(10'000);
+    const std::int64_t idle_time_ms = now_ms;
+    now_ms += sampled_idle_ms;
+    run_writer();
+    tracker.reset();
+    now_ms += 60'000;
+    cluster_offset_ms = -kHourMs;
+    run_cluster(kTickMs);
+    cluster_offset_ms = 0;
+    now_ms += 60'000;
+    tracker.emplace(state);
+    run_cluster(10'000);
+    EXPECT_TRUE(is_accepted(idle_time_ms - 5000));
+    EXPECT_FALSE(is_accepted(idle_time_ms + 5000));
+    EXPECT_FALSE(is_accepted(idle_time_ms + 50'000));
+    EXPECT_TRUE(is_accepted(now_ms));
+  }
+}
+
 TEST_F(TimeTrackerTest, WriterClockAddsNoTimeThatTheArchiveLacks) {
   run_cluster(10'000);
   writer_offset_ms = kHourMs;
