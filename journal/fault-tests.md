@@ -527,6 +527,7 @@ This review is model-labelled. Its model wrote none of the changes, and made the
 | --- | --- | --- |
 | `test_status_and_metrics_explain_throttling` | By inspection: its generated client ID changes after an unknown outcome, and no row store can then supply the new ID's row. It also stopped a log replica before the previous one was verified. | It owns its ID, and waits for the verification. |
 | The tests that lose the system shard, or a standby's | By inspection: the shard could move between its selection and the kill. | All servers are in maintenance meanwhile, so none is a target of moves. |
+| `test_prefix_restore_needs_force_once_later_commits_are_unknown` | It failed once while servers were paused at random. By inspection, `trim_log` returned once one log member had trimmed, and the restore then read another. | It waits for every member. |
 | Seed 1386 of the simulator | The workload deleted a client without resolving a resent commit whose first copy was never sent. | It resolves that commit. |
 | `test_damaged_level0_footer.py`, `test_initialization.py` | None: their fixed sleeps could only make them pass too early. | They wait for the rebuild, and for the connections to the seed. |
 | `chaos` with `lose-table` and with zone faults | Not reproduced: 6 and 4 runs passed with all processes on one core of a busy machine. | None |

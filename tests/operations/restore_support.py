@@ -168,7 +168,8 @@ def start_slow_restore(cluster, *arguments, stdout=None, stderr=None):
 
 
 def trim_log(cluster, version):
-    """Writes until the log has discarded the commit at `version`."""
+    """Writes until every log member has discarded the commit at `version`. Each trims at its own time."""
+    last_index = max(table.get("last_index", 0) for table in cluster.wait_for_leader()["tables"])
 
     def is_trimmed():
         for _ in range(8):
@@ -176,7 +177,8 @@ def trim_log(cluster, version):
         try:
             list(db.read_changes(b"", b"\xff", after_version=version - 1, until_version=version))
         except tillerkv.TransactionTooOldError:
-            return True
+            members = [table for table in cluster.get_status()["tables"] if table["log_role"] == "member"]
+            return members and all(table.get("base_index", 0) >= last_index for table in members)
 
     with tillerkv.connect(cluster.addresses) as db:
         wait_until(is_trimmed, "the trimming of the log", timeout=300)
