@@ -85,7 +85,7 @@ class Handover {
   // `start(std::stop_token)` returns a Future<T>, `wrap(Future<T>)` its Operation, and `discard(T)` takes the value
   // back.
   template <typename Start, typename Wrap, typename Discard>
-  Handover(Start start, Wrap wrap, Discard discard) {
+  Handover(Start start, Wrap wrap, const Discard& discard) {
     auto future = start(stop_source_.get_token());
     using T = decltype(future)::ValueType;
     const Promise<T> original;
