@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import functools
 import gc
+import sys
 import threading
 import unittest.mock
 
@@ -344,3 +345,55 @@ def test_check_of_a_correct_function_visits_no_older_task(shared_cluster, start_
     gc.disable()
     request.addfinalizer(gc.enable)
     assert run_with_database(shared_cluster, count_visits) == 0
+
+
+async def start_holder(tx, cleanup_iteration_count):
+    async def hold_transaction(tx):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            for _ in range(cleanup_iteration_count):
+                await asyncio.sleep(0)
+
+    holder = asyncio.create_task(hold_transaction(tx))
+    await asyncio.sleep(0)
+    return holder
+
+
+@pytest.mark.parametrize("cache_ranges", [[], [(b"a", b"z")]])
+def test_later_calls_and_close_wait_for_the_check_of_a_commit(db, shared_cluster, client_id, cache_ranges):
+    async def commit_transactions(database):
+        session = await database.open_session(client_id, cache_ranges=cache_ranges)
+        transactions, holders = [], []
+        for index, cleanup_iteration_count in enumerate([40, None, 20, None]):
+            transactions.append(tx := session.begin())
+            tx.append_row(b"log/", b"%d" % index)
+            if cleanup_iteration_count:
+                holders.append(await start_holder(tx, cleanup_iteration_count))
+        for holder in holders:
+            holder.cancel()
+        await asyncio.gather(*(tx.commit() for tx in transactions), session.close())
+
+    run_with_database(shared_cluster, commit_transactions)
+    assert [value for _, value in db.snapshot().get_range(b"log/", b"log0")] == [b"0", b"1", b"2", b"3"]
+
+
+def test_garbage_collection_visits_no_idle_transaction(shared_cluster):
+    async def count_executed_lines(database):
+        def count_line(frame, event, argument):
+            events.append(event)
+            return count_line
+
+        events, contexts = [], [contextvars.Context() for _ in range(2000)]
+        transactions = [(context, context.run(database.begin)) for context in contexts]
+        gc.collect()
+        previous_function = sys.gettrace()
+        sys.settrace(count_line)
+        try:
+            gc.collect(1)
+        finally:
+            sys.settrace(previous_function)
+        return len(events), len(transactions)
+
+    line_count, transaction_count = run_with_database(shared_cluster, count_executed_lines)
+    assert 0 < line_count < transaction_count

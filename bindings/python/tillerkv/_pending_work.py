@@ -5,16 +5,19 @@ evidence of the mistake instead.
 """
 
 import asyncio
+import bisect
 import collections
 import contextlib
 import contextvars
 import functools
 import gc
+import itertools
+import operator
 import sys
 import threading
 import traceback
 import weakref
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from types import CellType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -33,6 +36,11 @@ _OPAQUE_TYPES = (contextvars.Context, FrameType, asyncio.Future, asyncio.Abstrac
 
 _current_scopes: contextvars.ContextVar[tuple["_Marker", ...]] = contextvars.ContextVar("tillerkv_scopes", default=())
 _open_scopes: "set[weakref.ref[_Marker]]" = set()
+# Orders the creations of scopes and the collections.
+_positions = itertools.count()
+# Work without a context is under construction, or awaits its first callback, and so may belong to any scope that was
+# open at its promotion. Each entry has the position of one collection.
+_unowned_work: list[tuple[int, set[weakref.ref[Any]]]] = []
 
 
 class _WorkReference(weakref.ref[Any]):
@@ -46,13 +54,14 @@ class _WorkReference(weakref.ref[Any]):
 class _Marker:
     """Lives as long as a context that was copied inside its scope."""
 
-    __slots__ = ("transaction", "is_open", "promoted_work", "__weakref__")
+    __slots__ = ("transaction", "is_open", "position", "promoted_work", "__weakref__")
 
     def __init__(self, transaction: TransactionBase) -> None:
         self.transaction = weakref.ref(transaction)
         self.is_open = True
+        self.position = next(_positions)
         # Includes its work that has left the young generations of the garbage collector. Dead references drop out.
-        self.promoted_work: list[set[weakref.ref[Any]]] = []
+        self.promoted_work: set[weakref.ref[Any]] = set()
 
 
 class WorkScope:
@@ -111,7 +120,10 @@ class WorkScope:
         if (marker := self._marker()) is None:
             return []
         all_work = _list_young_work()
-        all_work += [reference() for references in marker.promoted_work for reference in references.copy()]
+        entries = _unowned_work
+        later_entries = entries[bisect.bisect(entries, marker.position, key=operator.itemgetter(0)) :]
+        for references in marker.promoted_work, *map(operator.itemgetter(1), later_entries):
+            all_work += [reference() for reference in references.copy()]
         work_by_id = {id(work): work for work in all_work if marker in _list_markers(work)}
         own_ids = self._task_id, _get_task_id()
         return [work for work_id, work in work_by_id.items() if work_id not in own_ids]
@@ -142,18 +154,15 @@ def _list_markers(work: object) -> list[_Marker]:
 
 def _record_promoted_work(phase: str, info: dict[str, int]) -> None:
     """Saves a visit of all tasks at the commit, whose time would grow with the process."""
+    global _unowned_work
     if phase != "start" or info["generation"] == 0 or not _open_scopes:
         return
-    # Work without a context is under construction, or awaits its first callback, and so may belong to any scope.
-    work_by_marker: dict[_Marker | None, set[weakref.ref[Any]]] = collections.defaultdict(set)
+    unowned: set[weakref.ref[Any]] = set()
     for work in _list_young_work():
-        owners: Sequence[_Marker | None] = _list_markers(work) if _list_contexts(work) else (None,)
-        for owner in owners:
-            work_by_marker[owner].add(_WorkReference(work, work_by_marker[owner].discard))
-    for scope in _open_scopes.copy():
-        if (marker := scope()) is not None:
-            sets = [*marker.promoted_work, work_by_marker[marker], work_by_marker[None]]
-            marker.promoted_work = list(filter(None, sets))
+        sets = [marker.promoted_work for marker in _list_markers(work)] if _list_contexts(work) else [unowned]
+        for references in sets:
+            references.add(_WorkReference(work, references.discard))
+    _unowned_work = list(filter(operator.itemgetter(1), [*_unowned_work, (next(_positions), unowned)]))
 
 
 gc.callbacks.append(_record_promoted_work)

@@ -44,6 +44,8 @@ class _Waiters:
         self.callbacks: dict[int, Callable[[], None]] = {}
         # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
         self.running_calls: set[_RunCall] = set()
+        # Is set when the newest commit that checks its holders, and each earlier one, has started.
+        self.check_end: asyncio.Event | None = None
         self._has_timer = False
         # The reader must not keep the context of the current task, whose variables may hold a transaction.
         contextvars.Context().run(loop.add_reader, self.queue.get_descriptor(), self.wake_tasks)
@@ -126,6 +128,8 @@ async def _start_created_tasks() -> None:
     """Lets a task that has just been created start its `run` or `commit`."""
     for _ in range(_TASK_START_ITERATIONS):
         await asyncio.sleep(0)
+    if check_end := _get_waiters(asyncio.get_running_loop()).check_end:
+        await check_end.wait()
 
 
 class _RunCall:
@@ -198,13 +202,22 @@ class _CallOrder:
     def __init__(self) -> None:
         self.deferred_call_count = 0
 
-    async def defer_call(self) -> None:
-        """Waits one iteration of the event loop, which resumes tasks in FIFO order, also if they are cancelled."""
+    async def defer_call(self, check: Awaitable[None] | None = None) -> None:
+        """Waits for `check`, for those of earlier calls, and at least one iteration. Tasks resume in FIFO order."""
+        waiters = _get_waiters(asyncio.get_running_loop())
+        earlier_end, own_end = waiters.check_end, None
         self.deferred_call_count += 1
         try:
-            await asyncio.sleep(0)
+            if check is not None:
+                own_end = waiters.check_end = asyncio.Event()
+                await check
+            await (earlier_end.wait() if earlier_end and not earlier_end.is_set() else asyncio.sleep(0))
         finally:
             self.deferred_call_count -= 1
+            if own_end:
+                own_end.set()
+                if waiters.check_end is own_end:
+                    waiters.check_end = None
 
 
 class Watch(_common.WatchBase):
@@ -328,10 +341,9 @@ class Transaction(_Reader, _common.TransactionBase):
         self._has_ended |= self._run_call is None
         self._check_reads()
         try:
-            if self._holders:
-                await self._scope.check_holders(self, self._holders)
-                self._holders = []
-            await self._call_order.defer_call()  # Lets a task that has just been created start its read.
+            # Also lets a task that has just been created start its read.
+            await self._call_order.defer_call(self._scope.check_holders(self, self._holders) if self._holders else None)
+            self._holders = []
         except asyncio.CancelledError:
             self._start_commits(skipped_id, client_id, sequence, timeout)
             raise
