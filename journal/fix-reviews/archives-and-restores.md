@@ -20,6 +20,7 @@ below, and three of 150 s followed them. Two of the seven alternated between the
 | Promotions and full restores | 7 each |
 
 No compared row differed. Followers of 0.3.0 exited three times at a missing file, as that release does.
+Two more runs of 100 s, which the table omits, also passed: one with a cluster of 0.3.0, and one that overwrote bytes of files before it deleted them.
 Two runs of six restarts each, nine of them with `trust` on older disks, joined no histories, and no refill accepted an abandoned archive.
 
 ## Finds
