@@ -6,8 +6,8 @@ Found by a model acting as tester (model-labelled).
   also stopped it.
 - **Cause.** A round of a log member loaded one chunk for every distinct cursor, and a new request waited for the next round. The archive
   also shared one queue and one connection with the feeds of its node.
-- **Fix.** Requests form three classes: those with system rows, which need the admin role, recent cursors, and old ones. A round loads two
-  chunks for each class: at its lowest cursor, which gathers the others into one pass, and for its longest-waiting request. The first class
+- **Fix.** Requests form three classes: those with system rows, which need the admin role, recent cursors, and old ones. The classes take turns
+  with two chunks each: at its lowest cursor, which gathers the others into one pass, and for its longest-waiting request. The first class
   has its own queue and connections at the node.
 - **Test.** `ChangeFeedTest.ManyOldCursorsDelayNeitherArchiveNorCurrentFeed`.
 - **Cost.** The archive shares no load with the feeds, and its node opens one more connection.

@@ -109,6 +109,12 @@ void LogPageServer::load_next_chunk() {
       });
     });
   }
+  // The rest of the interval serves the requests that are still due. Waiting would limit the loads of each class.
+  const auto has_due_request = [this](const Step& step) { return select_cursor(step).has_value(); };
+  if (loop_.get_time() < next_round_time_ && std::ranges::any_of(kRoundSteps, has_due_request)) {
+    step_index_ = 0;
+    return load_next_chunk();
+  }
   is_in_round_ = false;
   if (needs_round_ || std::ranges::any_of(requests_, &Request::is_due)) schedule_round();
 }

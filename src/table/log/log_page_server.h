@@ -13,8 +13,8 @@ namespace tillerkv {
 
 // Answers LogPageRequest on a thread of its own. It works in rounds, in which the requests near one version share one
 // load of records and one pass over their keys. The log's thread only copies pointers, for one load at a time, so no
-// number of consumers delays an append. A round loads at most two chunks for each RequestClass, so no number of
-// requests in one class starves another. See journal/change-feed.md.
+// number of consumers delays an append. The RequestClasses take turns with two loads each, so no number of requests in
+// one class starves another. See journal/change-feed.md.
 class LogPageServer {
  public:
   struct Chunk {

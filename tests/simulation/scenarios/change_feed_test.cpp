@@ -157,6 +157,34 @@ TEST_F(ChangeFeedTest, EachOfManyIdleFeedsSoonReceivesOnlyItsOwnRange) {
   EXPECT_EQ(get_result_name(wait_for(std::move(reads[1]))), "closed");
 }
 
+TEST_F(ChangeFeedTest, ManyCurrentFeedsKeepUpWithLargeCommits) {
+  constexpr int kFeedCount = 1000;
+  ClusterOptions options = get_default_options();
+  options.table.log.cache_bytes = std::size_t{64} << 20;
+  options.table.log.storage.segment_bytes = 16 << 20;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  const Version after_version = expect_commit();
+  const Transaction transaction = database.begin();
+  for (int index = 0; index < 8; ++index) {
+    require_value(transaction.set(fmt::format("large/{}", index), std::string(1 << 20, 'v')));
+  }
+  std::deque<Future<Change>> reads;
+  for (int index = 0; index < kFeedCount; ++index) {
+    const std::string key = fmt::format("feed/{}", index);
+    require_value(transaction.add(key, index));
+    reads.push_back(read_next_change(database.read_changes(key, get_successor_key(key), after_version)));
+  }
+  run_for(200ms);
+
+  const Version version = require_value(wait_for(transaction.commit()));
+
+  // One load of this record serves 4 requests.
+  const Duration start_time = get_time();
+  for (Future<Change>& read : reads) EXPECT_EQ(require_value(wait_for(std::move(read))).version, version);
+  EXPECT_LT((get_time() - start_time) / 1ms, 100);
+}
+
 TEST_F(ChangeFeedTest, ManyOldCursorsDelayNeitherArchiveNorCurrentFeed) {
   ClusterOptions options = get_default_options();
   options.table.log.cache_bytes = 1;
