@@ -10,6 +10,7 @@
 
 #include "protocol/operations.h"
 #include "protocol/ownership_rows.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 
@@ -21,8 +22,11 @@ namespace tillerkv {
 class LeaseTable {
  public:
   // No lease is opened while the ended ones, which remain as long as they own client IDs, take this much.
-  static constexpr std::size_t kMaxEndedLeaseBytes = std::size_t{32} << 20;
+  static constexpr std::size_t kMaxEndedLeaseBytes = std::size_t{64} << 20;
   static constexpr std::size_t kEndedLeaseOverheadBytes = 256;
+  // All live leases may end at once, and claiming their client IDs needs a new lease.
+  static_assert(kMaxEndedLeaseBytes >
+                kMaxLeaseCount * (kEndedLeaseOverheadBytes + kMaxLeaseNameBytes + kMaxLeaseValueBytes));
 
   struct Lease {
     bool is_live() const { return row.id() != 0 && row.end_version() == 0; }

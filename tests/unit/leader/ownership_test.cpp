@@ -107,7 +107,7 @@ TEST_F(OwnershipTest, CopyOfRefusedClaimFailsAfterEndOrReleaseOfOwner) {
 }
 
 TEST_F(OwnershipTest, EndedLeasesThatOwnIdsAreLimited) {
-  constexpr int kExpectedCount = (32 << 20) / (256 + 4 + kMaxLeaseValueBytes);
+  constexpr int kExpectedCount = (64 << 20) / (256 + 4 + kMaxLeaseValueBytes);
   const auto submit_and_wait = [&](const Request& request) {
     const std::uint64_t id = leader->submit_request(request);
     EXPECT_TRUE(scheduler.run_until([&] { return leader->replies.contains(id); }));
@@ -130,6 +130,7 @@ TEST_F(OwnershipTest, EndedLeasesThatOwnIdsAreLimited) {
     ASSERT_EQ(claim_id(lease_id, count), "success");
   }
   EXPECT_NEAR(count, kExpectedCount, 2);
+  EXPECT_GT(count, kMaxLeaseCount);
   leader = &elect_leader();
   EXPECT_EQ(replace_lease(), "too_large");
 

@@ -1,0 +1,9 @@
+# The limit on ended leases blocked the takeover of their actors
+
+Found by a model acting as tester (model-labelled), in the fix for [their memory](ended-leases-had-no-limit.md). No release had it.
+
+- **Symptom.** 8,000 leases with values of 4,096 bytes, each with one actor, ended. `open_lease` then failed with `too_large`, so no engine could claim an actor.
+- **Cause.** The ended leases could take 32 MiB, and the live ones 44 MiB.
+- **Fix.** The limit is 64 MiB, and a static assertion keeps it above the size of all live leases.
+- **Test.** `OwnershipTest.EndedLeasesThatOwnIdsAreLimited`.
+- **Cost.** Ended leases can take twice as much memory.
