@@ -200,6 +200,25 @@ TEST_F(OwnerLeaseTest, FastClockOfLeaderEndsOnlyDeadEnginesLease) {
   get_leader().host->set_clock_rate(1);
 }
 
+// Expected to fail: the leader measures its clock's rate against those of most nodes.
+TEST_F(OwnerLeaseTest, ExpectedFailureRenewedLeaseOutlastsFastClocksOfMostNodes) {
+  start_nodes();
+  const Engine& reader = start_engine(get_follower());
+  for (Machine& node : get_cluster().get_nodes()) node.host->set_clock_rate(3);
+  run_for(4s);
+  const Engine& paused = start_engine(get_follower());
+  ASSERT_EQ(count_live_leases(reader), 2);
+
+  paused.host->set_paused(true);
+  run_for(kTtl * 3 / 5);
+  paused.host->set_paused(false);
+  run_for(2 * kTtl);
+
+  const auto live_count = count_live_leases(reader);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(live_count, 2), "live_count");
+  for (Machine& node : get_cluster().get_nodes()) node.host->set_clock_rate(1);
+}
+
 TEST_F(OwnerLeaseTest, LeaderThatHearsFewNodesEndsNoLease) {
   start_nodes(5);
   const Engine& engine = start_engine(get_follower());

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "table/client/purge_progress.h"
@@ -91,6 +93,19 @@ TEST_F(PurgeTest, WaitsForOpenSnapshot) {
     start_purge();
     EXPECT_FALSE(run_purge(8s));
     EXPECT_EQ(require_value(wait_for(snapshot.get(kKey))), fmt::format("{0}{0}", kFragment));
+  }
+  expect_complete_purge();
+}
+
+// Expected to fail: a snapshot retains the old versions of all keys for as long as its client keeps it open.
+TEST_F(PurgeTest, ExpectedFailureCompletesBesideSnapshotThatNeverCloses) {
+  write_value(3, /*has_workload=*/false);
+  {
+    const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+    require_value(wait_for(snapshot.get("other/key")));
+    start_purge();
+    const bool is_complete = run_purge(60s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
   }
   expect_complete_purge();
 }

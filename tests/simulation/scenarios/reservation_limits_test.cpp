@@ -35,11 +35,37 @@ class ReservationLimitsTest : public Scenario {
     return starved_count;
   }
 
+  // Runs one function that reads `idle_key_count` keys and then `busy_key_count` keys, each of which has a writer.
+  // Returns the name of its result.
+  std::string run_against_writers(int idle_key_count, int busy_key_count, Duration function_duration,
+                                  Duration timeout) {
+    const Database writer = connect_client(get_follower());
+    const Database database = connect_client(get_follower(1));
+    std::vector<std::string> keys;
+    keys.reserve(idle_key_count + busy_key_count);
+    for (int index = 0; index < idle_key_count; ++index) keys.push_back(fmt::format("cold/{}", index));
+    std::vector<Future<void>> writers;
+    writers.reserve(busy_key_count);
+    are_writers_stopped_ = false;
+    for (int index = 0; index < busy_key_count; ++index) {
+      writers.push_back(repeat_writes(writer, keys.emplace_back(fmt::format("hot/{}", index)), "x", 30s));
+    }
+    const auto function = [&](Transaction& transaction) -> Future<void> {
+      if (const auto values = co_await transaction.get_many(keys); !values) co_return std::unexpected(values.error());
+      co_await database.sleep_for(function_duration);
+      co_return transaction.set("result", "slow");
+    };
+    const std::string result_name(get_result_name(wait_for(database.run(function, timeout))));
+    are_writers_stopped_ = true;
+    for (Future<void>& future : writers) require_value(wait_for(std::move(future)));
+    return result_name;
+  }
+
  private:
-  Future<void> repeat_writes(Database database, std::string key, std::string value) const {
+  Future<void> repeat_writes(Database database, std::string key, std::string value, Duration timeout = 5s) const {
     const auto function = [&](Transaction& transaction) -> Future<void> { co_return transaction.set(key, value); };
     while (!are_writers_stopped_) {
-      if (const auto result = co_await database.run(function, 5s); !result) co_return result;
+      if (const auto result = co_await database.run(function, timeout); !result) co_return result;
       co_await database.sleep_for(200ms);
     }
     co_return Result<void>();
@@ -75,6 +101,20 @@ TEST_F(ReservationLimitsTest, RunCommitsAgainstLargeWrites) {
 TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsAgainstMoreWritersThanLeaderHolds) {
   const int starved_count = count_starved_runs(1, 2200);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");
+}
+
+// Expected to fail: a reservation lasts for at most Reservations::kMaxDuration.
+TEST_F(ReservationLimitsTest, ExpectedFailureFunctionLongerThanReservationCommits) {
+  EXPECT_EQ(run_against_writers(0, 1, 7s, 40s), "success");
+  const std::string result_name = run_against_writers(0, 1, 9s, 50s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_name, "success"), "result_name");
+}
+
+// Expected to fail: beyond Reservations::kMaxReadCount reads, each conflict reserves only one more key.
+TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsWithBusyKeysBeyondReservedReads) {
+  EXPECT_EQ(run_against_writers(900, 50, 300ms, 3s), "success");
+  const std::string result_name = run_against_writers(1100, 50, 300ms, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_name, "success"), "result_name");
 }
 
 TEST_F(ReservationLimitsTest, RunsCommitOnManyKeysAtOnce) {

@@ -216,6 +216,15 @@ TEST_F(TableManagerTest, BoundsLogWhileTwoStoresFail) {
   EXPECT_GE(run_steps(100), 900);
 }
 
+// Expected to fail: a disconnected replica sets no limit, although the log is not trimmed without it.
+TEST_F(TableManagerTest, ExpectedFailureBoundsLogWhileTwoReplicasAreDisconnected) {
+  EXPECT_GE(run_steps(10), 90);
+  for (const int index : {0, 1}) servers_[index].host.crash();
+  EXPECT_GE(run_steps(1200), 5000);
+  const std::uint64_t retained_count = log_.commit_index - log_.trim_index;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(retained_count, 6500), "retained_count");
+}
+
 // Expected to fail: the full replica is the second-best one, although one full disk of three refuses no commit.
 TEST(CommitThrottleTest, ExpectedFailureIgnoresFullReplicaWhileAnotherIsDown) {
   constexpr std::int64_t kMaxLagBytes = 32 << 20;
