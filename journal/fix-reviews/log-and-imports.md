@@ -7,11 +7,11 @@ A model acting as tester wrote this page (model-labelled). It tested commit 79b5
 | Trial | Result |
 | --- | --- |
 | Transactions under random faults of three log members, with damage to running logs and `scrub` | 35 episodes, 86,388 commits, 9,025 snapshots, 9 segment repairs, no violation. One episode needed `trust` after its faults had ended. |
-| The same with five members, after the two fixes below | 38 episodes, 85,799 commits, 9,825 snapshots, 26 segment repairs, no violation |
+| The same with five members, after the two fixes of the log below | 38 episodes, 85,799 commits, 9,825 snapshots, 26 segment repairs, no violation |
 | A rolling upgrade from 0.3.0 with imports, and a rollback after six segment repairs | Passed once |
 | The commands, change feed and archive writer of 0.3.0 at cluster version 4 | Passed once; the archive held all 20,000 imported rows |
 | Old copies that lack one commit, and then each documented way to continue | Reported in 3 of 3 runs. Keeping the history of one original needs a second `trust`, which `status` prints. |
-| Every disk of six servers replaced in turn, and then a power loss | Two rounds were read, with no row lost |
+| Every disk of six servers replaced in turn, and then a power loss | Three rounds, with no row lost |
 | Links cut between nodes and table servers | Reported for a server with shards, and not for the others |
 | Disks filled by rows or by another file | Deletes passed, and commits resumed |
 
@@ -19,9 +19,8 @@ A model acting as tester wrote this page (model-labelled). It tested commit 79b5
 
 1. [Failed appends filled the log's disk for good](../bugs/failed-appends-fill-log-disk.md), a regression. Fixed.
 2. [A repaired segment made the next start discard the whole log](../bugs/repaired-segment-leaves-gap.md). Fixed.
-3. The repetition of a published import applied it twice if its first repeated part had no row. That part reserved a new job, which the others joined unchecked. Passed to the owner of imports.
-4. Damage in a published file that a read meets before the flush is not confined to its block, in 0.3.0 too. One such replica erased its row store repeatedly for 50 s. Three stayed
-   in error until a restart. No row was lost. Passed to the owner of the row store.
+3. The repetition of a published import applied it twice if its first repeated part had no row. That part reserved a new job, which the others joined unchecked. Fixed by the owner of imports.
+4. [Damage in an imported file was not confined before its flush](../bugs/unflushed-import-damage-erases-store.md), in 0.3.0 too. Fixed.
 
 ## Changed tests
 

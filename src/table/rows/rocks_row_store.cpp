@@ -209,8 +209,13 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<FileDamage> locate_damage() override {
-    const std::optional<Error> damage = get_damage();
+    std::optional<Error> damage = get_damage();
     if (!damage) return make_error(ErrorCode::corruption, "the row store knows no damaged file");
+    // An ingested file becomes a table, and gets that table's name in errors, only with its flush.
+    if (damage->message.contains(kStagedLinkPrefix) && flush_writes()) {
+      const Result<void> result = probe_tables(damage_detector_.get_failed_request());
+      if (!result && result.error().code == ErrorCode::corruption) damage = result.error();
+    }
     return locate_damaged_blocks(database_.get_tables(), *damage);
   }
 

@@ -152,6 +152,31 @@ TEST_F(DamagedBlocksTest, LocatesNoRangeAfterCompactionOfTableWithDamagedFilter)
   EXPECT_TRUE(store_->locate_damage().value().ranges.empty());
 }
 
+TEST_F(DamagedBlocksTest, ConfinesDamageThatReadFindsInIngestedFileBeforeItsFlush) {
+  reopen_store();
+  std::string rows;
+  for (int index = 0; index < kRowCount; ++index)
+    append_row(rows, fmt::format("key/{:06}", index), std::string(100, 'v'));
+  require_success(store_->get_staged_files().write_file("rows", rows));
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(options_.directory)) {
+    if (entry.path().extension() != ".staged") continue;
+    std::fstream(entry.path(), std::ios::in | std::ios::out | std::ios::binary).seekp(20'000) << "damage";
+  }
+  require_success(store_->ingest_files({++version_, {{"key/", "key0"}}, {"rows"}}, {}, ""));
+  proto::ReadRequest request;
+  for (int index = 0; index < kRowCount; ++index)
+    append_string(*request.mutable_keys(), fmt::format("key/{:06}", index));
+  proto::ReadReply reply;
+  std::ignore = store_->read_rows(request, version_, reply);
+  ASSERT_TRUE(store_->get_damage());
+
+  const Result<FileDamage> damage = store_->locate_damage();
+  require_success(damage);
+  ASSERT_EQ(damage->ranges.size(), 1);
+  EXPECT_GT(damage->ranges.front().begin, "key/000000");
+  EXPECT_LT(damage->ranges.front().end, "key/010000");
+}
+
 // An empty one would match no key.
 TEST_F(DamagedBlocksTest, NeverEmptiesIndexOfFilterPartitions) {
   write_tables(0);

@@ -139,7 +139,7 @@ fs::path StagedDirectory::get_path(std::string_view name) const {
 }
 
 fs::path StagedDirectory::allocate_temporary_path() {
-  return temporary_directory_ / fmt::format("staged-{}.tmp", temporary_path_count_++);
+  return temporary_directory_ / fmt::format("{}{}.tmp", kStagedLinkPrefix, temporary_path_count_++);
 }
 
 Result<StagedFile> StagedDirectory::describe_file(std::string_view name) {

@@ -8,6 +8,9 @@
 
 namespace tillerkv {
 
+// Begins the temporary name of a staged file, under which reads open it between its ingestion and the next flush.
+inline constexpr std::string_view kStagedLinkPrefix = "staged-";
+
 // The staged files as RocksDB tables in one directory; see rows_directory.h.
 class StagedDirectory final : public StagedFiles {
  public:

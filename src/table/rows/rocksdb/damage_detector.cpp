@@ -61,6 +61,11 @@ void DamageDetector::record_read_damage(const proto::ReadRequest& request, const
   read_recheck_time_ = Clock::now() + kRecheckInterval;
 }
 
+proto::ReadRequest DamageDetector::get_failed_request() const {
+  const std::lock_guard lock(mutex_);
+  return failed_request_;
+}
+
 void DamageDetector::recheck_read_damage(absl::FunctionRef<Result<void>(const proto::ReadRequest&)> read_rows) {
   const Clock::time_point start_time = Clock::now();
   proto::ReadRequest request;

@@ -23,6 +23,8 @@ class DamageDetector {
   // Calls `read_files` again after `corruption`, and returns that code only if it is confirmed.
   Result<void> repeat_read(absl::FunctionRef<Result<void>()> read_files) const;
   void record_read_damage(const proto::ReadRequest& request, const Error& error);
+  // Returns the request of the last record_read_damage, or an empty one.
+  proto::ReadRequest get_failed_request() const;
   // Calls `read_rows` with the recorded request, if that is due.
   void recheck_read_damage(absl::FunctionRef<Result<void>(const proto::ReadRequest&)> read_rows);
 
