@@ -22,6 +22,9 @@ A model acting as tester wrote this page (model-labelled). It tested commit 79b5
 3. The repetition of a published import applied it twice if its first repeated part had no row. That part reserved a new job, which the others joined unchecked. Fixed by the owner of imports.
 4. [Damage in an imported file was not confined before its flush](../bugs/unflushed-import-damage-erases-store.md), in 0.3.0 too. Fixed.
 
+One run of `BlockRepairTest` aborted, because a table file was missing. The remaining files show that a compaction had deleted it while its damaged block was being emptied. That step now
+succeeds if the table is gone, as the search for the damage already did. The abort did not repeat in 118 runs before that change, so no test shows the difference.
+
 ## Changed tests
 
 | Change | Verdict |

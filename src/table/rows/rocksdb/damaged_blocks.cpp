@@ -196,13 +196,15 @@ Result<FileDamage> locate_damaged_blocks(rocksdb::DB& database, const Error& dam
 Result<void> empty_damaged_blocks(rocksdb::DB& database, const FileDamage& damage) {
   const std::optional<Table> table = find_named_table(database, damage.file_name);
   if (!table) return {};
-  return TableExaminer(database, *table).visit_damage([&](const KeyRange& damaged) -> Result<bool> {
+  Result<void> result = TableExaminer(database, *table).visit_damage([&](const KeyRange& damaged) -> Result<bool> {
     const auto covers_block = [&](const KeyRange& range) {
       return range.begin <= damaged.begin && damaged.end <= range.end;
     };
     if (std::ranges::any_of(damage.ranges, covers_block)) return true;
     return make_error(ErrorCode::corruption, "table {} has further damage in {}", table->name, quote_range(damaged));
   });
+  // A compaction may have deleted the file meanwhile.
+  return find_named_table(database, table->name) ? result : Result<void>();
 }
 
 // The linker routes the constructor of RocksDB's Block through the following function. `contents` is the first member
