@@ -229,6 +229,52 @@ TEST_F(LastHistoryCopyTest, WaitsForSourceThatReturns) {
 
 TEST_F(LastHistoryCopyTest, CopiesNewestRowsIfSourceStaysDown) { finish_copy(); }
 
+// Only "c" holds the snapshot. It replies to copy requests, but applies no record while is_stalled is set.
+class StalledHistorySourceTest : public SnapshotCopyTest {
+ protected:
+  StalledHistorySourceTest() {
+    run_snapshots(1s);
+    for (const char name : {'a', 'b'}) cluster.discard_history(name);
+    cluster.get_server('c').inject_error = [this](RowStoreOperation operation) {
+      while (operation == RowStoreOperation::write && is_stalled) block_running_loop(100ms);
+      return Result<void>();
+    };
+    run_snapshots(1s);
+    start_copy();
+  }
+
+  ~StalledHistorySourceTest() override {
+    is_stalled = false;
+    cluster.scheduler.run_for(1s);
+  }
+
+  const Version version = open_long_snapshot();
+  bool is_stalled = true;
+};
+
+TEST_F(StalledHistorySourceTest, WaitsForSourceThatCatchesUp) {
+  run_snapshots(8s);
+  is_stalled = false;
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+TEST_F(StalledHistorySourceTest, CopiesNewestRowsIfSourceStaysBehind) { finish_copy(); }
+
+TEST_F(SnapshotCopyTest, CopiesNewestRowsIfHistoryTimesOutAndOneSourceIsDown) {
+  const Version version = open_long_snapshot();
+  run_snapshots(1s);
+  cluster.network.set_filter([version](const SimulatedFrame& frame) {
+    if (frame.get_type() != proto::Message::kCopyRequest) return FrameAction::deliver;
+    const proto::CopyRequest request = frame.decode_message().copy_request();
+    const bool is_dropped = request.kind() != proto::CopyRequest::VERSION && request.version() <= version;
+    return is_dropped ? FrameAction::drop : FrameAction::deliver;
+  });
+  cluster.stop_server('c');
+  cluster.change_shards({{"", "ac", "d"}, {"x", "abc"}});
+  finish_copy();
+}
+
 TEST_F(SnapshotCopyTest, CopiesNewestRowsIfEverySourceHasDamagedHistory) {
   open_long_snapshot();
   run_snapshots(1s);

@@ -8,6 +8,12 @@ constexpr Duration kAvoidanceDuration = 30s;
 constexpr Duration kUnusedLinkDuration = 2s;
 constexpr Duration kCheckInterval = 250ms;
 
+// Higher for an error that says more about the requested rows.
+int rank_error(const Error& error) {
+  if (error.code == ErrorCode::corruption) return 2;
+  return error.code == ErrorCode::timeout ? 1 : 0;
+}
+
 }  // namespace
 
 PeerClient::PeerClient(EventLoop& loop, const ReplicaDiscovery& directory)
@@ -72,7 +78,7 @@ void PeerClient::send_to_any(std::vector<std::string> server_names, const proto:
   send_request(name, request, [this, server_names, request, callback](Result<proto::CopyReply>& reply) {
     if (reply) return callback(reply);
     send_to_any(server_names, request, [callback, error = reply.error()](Result<proto::CopyReply>& next_reply) {
-      if (!next_reply && error.code == ErrorCode::corruption) next_reply = std::unexpected(error);
+      if (!next_reply && rank_error(error) > rank_error(next_reply.error())) next_reply = std::unexpected(error);
       callback(next_reply);
     });
   });

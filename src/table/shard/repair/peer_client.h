@@ -26,8 +26,10 @@ class PeerClient {
   // Calls `callback` once, within a few seconds and never from inside this call.
   void send_request(const std::string& server_name, proto::CopyRequest request, Callback callback);
   // Tries `server_names` in order until one succeeds; those with a recent failure last. If all fail, the error is
-  // `corruption` if any was.
+  // `corruption` if any was, or else `timeout` if any was.
   void send_to_any(std::vector<std::string> server_names, const proto::CopyRequest& request, Callback callback);
+  // Whether a recent request to server `name` had no definite reply.
+  bool is_avoided(const std::string& name) const;
   // Whether the last request to `server_name` had no definite reply, and such failures began within kHistoryTimeout.
   bool may_return_soon(const std::string& server_name) const;
 
@@ -45,7 +47,6 @@ class PeerClient {
     Instant deadline;
   };
 
-  bool is_avoided(const std::string& name) const;
   void record_failure(Peer& peer);
   void connect_peer(const std::string& name, Peer& peer);
   Result<void> handle_message(const std::string& name, proto::Message& message);

@@ -56,7 +56,21 @@ void RangeTransfer::handle_local_page(Result<RowPage>& page) {
   is_distrusted_ = context_.writer.get_layout().distrusted.overlaps_range(range_);
   if (!page->rows.empty() || is_distrusted_)
     local_page_ = std::make_unique<PageDigests>(std::move(*page), digest_seed_);
-  request_version(0);
+  query_source(0);
+}
+
+// A source that is behind the log offers old versions, but cannot supply their changes. So one that has failed recently
+// counts as silent until it has reached the applied version.
+void RangeTransfer::query_source(std::size_t source_index) {
+  if (!context_.peers.is_avoided(sources_[source_index])) return request_version(source_index);
+  Request request = create_request(Request::VERSION);
+  request.set_version(context_.writer.get_position().point.version);
+  context_.peers.send_request(sources_[source_index], std::move(request),
+                              bind_weakly(this, &RangeTransfer::handle_lag_check, source_index));
+}
+
+void RangeTransfer::handle_lag_check(std::size_t source_index, Result<proto::CopyReply>& reply) {
+  reply ? request_version(source_index) : handle_version(source_index, reply);
 }
 
 void RangeTransfer::request_version(std::size_t source_index) {
@@ -75,7 +89,7 @@ void RangeTransfer::handle_version(std::size_t source_index, Result<proto::CopyR
     std::swap(sources_.front(), sources_[source_index]);
   }
   if ((!offer_ || offer_->lacks_history()) && source_index + 1 < sources_.size()) {
-    return request_version(source_index + 1);
+    return query_source(source_index + 1);
   }
   if (!offer_) return fail_transfer(reply.error());
   const auto may_return = [this](const std::string& name) { return context_.peers.may_return_soon(name); };

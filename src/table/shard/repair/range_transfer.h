@@ -53,6 +53,8 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   using ReplyHandler = Result<void> (RangeTransfer::*)(proto::CopyReply&);
 
   void handle_local_page(Result<RowPage>& page);
+  void query_source(std::size_t source_index);
+  void handle_lag_check(std::size_t source_index, Result<proto::CopyReply>& reply);
   void request_version(std::size_t source_index);
   void handle_version(std::size_t source_index, Result<proto::CopyReply>& reply);
   Result<void> handle_rows(proto::CopyReply& reply);
