@@ -220,6 +220,26 @@ TEST_F(RangeRepairTest, ErasesUnassignedRangeThatEarlierReleaseDistrusted) {
   EXPECT_EQ(find_stored_value('a', kDistrustedKey), "");
 }
 
+// Known issue: with such a mark on every replica, release 0.3.0 ingested a refill and left its range missing.
+TEST_F(RangeRepairTest, ExpectedFailureServesRefillThatEarlierReleaseLeftMissing) {
+  AvailableRanges available;
+  available.fill_range({"", "k500"});
+  AvailableRanges distrusted;
+  distrusted.fill_range({"k500", std::string(kKeySpaceEnd)});
+  for (const char name : {'a', 'b', 'c'}) {
+    restart_server(name, [&](MemoryRowState& disk) {
+      disk.rows["\xff\xff/available"] = {{1, available.encode_ranges()}};
+      disk.rows[std::string(kDistrustedKey)] = {{1, distrusted.encode_ranges()}};
+      disk.metadata.pop_back();
+    });
+  }
+  cluster.scheduler.run_for(30s);
+  ASSERT_TRUE(has_stored_value('a', "k600"));
+  ASSERT_FALSE(cluster.read_routed(request_keys({"k100"})).has_error());
+  const bool is_readable = !cluster.read_routed(request_keys({"k600"})).has_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
 TEST_F(RangeRepairTest, ScrubsStoreOfEarlierReleaseOnceAtStart) {
   restart_server('a', [](MemoryRowState& disk) {
     disk.rows["k700+"] = {{1, "revived"}};
@@ -231,6 +251,22 @@ TEST_F(RangeRepairTest, ScrubsStoreOfEarlierReleaseOnceAtStart) {
   restart_server('a');
   cluster.run_commits(10s);
   EXPECT_EQ(get_status('a').scrub_counts().compared_bytes(), 0);
+}
+
+TEST_F(RangeRepairTest, RepeatsScrubOfEarlierReleaseUntilItIsConfirmed) {
+  cluster.stop_server('c');
+  restart_server('a', [](MemoryRowState& disk) {
+    disk.rows["k700+"] = {{1, "revived"}};
+    disk.metadata.pop_back();
+  });
+  cluster.run_commits(5s);
+  ASSERT_EQ(get_status('a').scrub_counts().disputed_range_count(), 1);
+  cluster.start_server('c');
+  cluster.run_commits(15s);
+  expect_intact_replicas();
+  const std::uint64_t compared_bytes = get_status('a').scrub_counts().compared_bytes();
+  cluster.scheduler.run_for(60s);
+  EXPECT_EQ(get_status('a').scrub_counts().compared_bytes(), compared_bytes);
 }
 
 TEST_F(RangeRepairTest, ScrubReportsRepairOnlyOnceItIsDurable) {

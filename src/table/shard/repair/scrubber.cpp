@@ -7,6 +7,8 @@ namespace {
 
 // The first pass, and the one after a failure, starts after one to two of these fractions of the interval.
 constexpr int kStartDelayDivisor = 32;
+// Before the first repetition of an expedited pass. It doubles up to the interval.
+constexpr Duration kMinExpeditedRetryDelay = 10s;
 
 }  // namespace
 
@@ -14,7 +16,7 @@ Scrubber::Scrubber(ScrubPass::Context context, Duration interval, std::function<
     : context_(std::move(context)),
       interval_(interval),
       handle_confirmation_(std::move(handle_confirmation)),
-      timer_(context_.loop.create_timer([this] { start_background_pass(interval_); })) {
+      timer_(context_.loop.create_timer([this] { start_background_pass(); })) {
   const Duration delay = interval / kStartDelayDivisor;
   if (interval > Duration::zero()) timer_->start(delay + context_.loop.draw_jitter(delay));
 }
@@ -26,11 +28,13 @@ void Scrubber::start_pass(ChannelId id, const KeyRange& range, ScrubPass::Callba
 void Scrubber::expedite_background_pass() {
   if (interval_ == Duration::zero() || std::exchange(is_expedited_, true)) return;
   timer_->cancel();
-  start_background_pass(Duration::zero());
+  expedited_retry_delay_ = kMinExpeditedRetryDelay;
+  start_background_pass();
 }
 
 // It starts at a random shard, so that passes that restarts interrupt still cover all keys.
-void Scrubber::start_background_pass(Duration duration) {
+void Scrubber::start_background_pass() {
+  const Duration duration = expedited_retry_delay_ ? Duration::zero() : interval_;
   const TopologyPtr topology = context_.state.view.get_value()->layout.topology;
   const std::string start_key =
       topology ? topology->shards(static_cast<int>(context_.loop.draw_random() % topology->shards_size())).begin() : "";
@@ -40,7 +44,12 @@ void Scrubber::start_background_pass(Duration duration) {
     if (report.has_error()) LOG_WARNING("the background scrub has ended early: {}", report.error().message());
     if (!report.has_error() && report.counts().skipped_range_count() == 0 &&
         report.counts().disputed_range_count() == 0) {
+      expedited_retry_delay_.reset();
       handle_confirmation_();
+    } else if (expedited_retry_delay_) {
+      const Duration delay = std::min(*expedited_retry_delay_, interval_);
+      expedited_retry_delay_ = 2 * delay;
+      timer_->start(delay);
     }
   };
   background_pass_ = std::make_shared<ScrubPass>(
