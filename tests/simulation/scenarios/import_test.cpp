@@ -227,6 +227,39 @@ TEST_F(ImportTest, AbsentReplicaCopiesPublishedRowsBeforeItServesThem) {
   EXPECT_GE(snapshot.get_version(), version);
 }
 
+// Expected to fail: a replica that replays a publication without its files copies no version before the last such one.
+TEST_F(ImportTest, ExpectedFailureSnapshotBetweenTwoImportsSurvivesReplacedDisks) {
+  ClusterOptions options = get_default_options();
+  options.table_count = 3;
+  options.table.log.retention_bytes = std::size_t{1} << 30;
+  start_cluster(options, /*has_workload=*/false);
+  database_ = connect_client(get_follower());
+  const auto import_row = [&](std::string job_name) {
+    const Transaction transaction = database_->begin();
+    require_value(transaction.clear_range("p/", "p0"));
+    require_value(wait_for(transaction.commit()));
+    const ImportPlan plan{.job_name = std::move(job_name), .range = get_prefix_range("p/"), .part_count = 1};
+    require_value(wait_for(importers_.emplace_front(*database_, plan, 20s).begin_part()));
+    require_value(wait_for(stage_part(0)));
+    require_value(publish_job());
+  };
+  import_row("first");
+  const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+  import_row("second");
+
+  for (Machine& table : get_cluster().get_tables()) {
+    run_for(10s);
+    ASSERT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
+    get_cluster().kill_process(table);
+    get_cluster().replace_disk(table, {});
+    get_cluster().start_process(table);
+  }
+  run_for(10s);
+
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(wait_for(snapshot.get(format_key(0))))), "transaction_too_old");
+}
+
 TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
   begin_parts(3, 1);
   DelayDistribution& latency = get_table(0).disk.get_faults().sync_latency;
