@@ -7,4 +7,4 @@ Found by a model acting as tester (model-labelled), before any release had the b
 - **Cause.** The check waits for up to 128 iterations of the event loop, but later calls waited for only one, and a `close` for eight.
 - **Fix.** Later commits, the session's later runs and closes wait for the checks that are in progress on their event loop.
 - **Test.** `test_later_calls_and_close_wait_for_the_check_of_a_commit`.
-- **Limit.** A commit that is cancelled during this wait starts at once, and so can still overtake the checked one.
+- **Later.** [Cancellations and a `close` still broke the order](cancelled-commit-overtook-check.md).

@@ -397,3 +397,61 @@ def test_garbage_collection_visits_no_idle_transaction(shared_cluster):
 
     line_count, transaction_count = run_with_database(shared_cluster, count_executed_lines)
     assert 0 < line_count < transaction_count
+
+
+async def start_commits(session, cleanup_iteration_counts):
+    """Returns the tasks of commits that append their indexes. A cancelled task holds each one that has a count."""
+    transactions, holders = [], []
+    for index, count in enumerate(cleanup_iteration_counts):
+        transactions.append(tx := session.begin())
+        tx.append_row(b"log/", b"%d" % index)
+        if count is not None:
+            holders.append(await start_holder(tx, count))
+    for holder in holders:
+        holder.cancel()
+    return [asyncio.create_task(tx.commit()) for tx in transactions]
+
+
+@pytest.mark.parametrize("cache_ranges", [[], [(b"a", b"z")]])
+@pytest.mark.parametrize(
+    "counts, cancelled_indexes, expected_indexes",
+    [
+        ([40, None, None], [1], [0, 1, 2]),
+        ([40, None, None, None], [3, 2, 1], [0, 1, 2, 3]),
+        ([40, 0, None], [1], [0, 1, 2]),
+        ([40, 30, None], [1], [0, 2]),
+    ],
+)
+def test_cancelled_commits_keep_their_order_behind_a_check(
+    db, shared_cluster, client_id, cache_ranges, counts, cancelled_indexes, expected_indexes
+):
+    async def cancel_commits(database):
+        async with await database.open_session(client_id, cache_ranges=cache_ranges) as session:
+            tasks = await start_commits(session, counts)
+            for _ in range(3):
+                await asyncio.sleep(0)
+            for index in cancelled_indexes * 2:
+                tasks[index].cancel()
+                await asyncio.sleep(0)
+            await asyncio.wait(tasks)
+            assert [index for index, task in enumerate(tasks) if task.cancelled()] == sorted(cancelled_indexes)
+
+    run_with_database(shared_cluster, cancel_commits)
+    assert [int(value) for _, value in db.snapshot().get_range(b"log/", b"log0")] == expected_indexes
+
+
+@pytest.mark.parametrize("cancels_close", [False, True])
+def test_close_follows_earlier_commits_whenever_their_check_ends(shared_cluster, client_id, cancels_close):
+    async def close_sessions(database):
+        for count in range(16):
+            tasks = await start_commits(session := await database.open_session(client_id), [count, None])
+            closing = asyncio.create_task(session.close())
+            await asyncio.sleep(0)
+            if cancels_close:
+                closing.cancel()
+            await asyncio.wait([closing])
+            assert closing.cancelled() == cancels_close
+            first_version, second_version = await asyncio.gather(*tasks)
+            assert first_version < second_version
+
+    run_with_database(shared_cluster, close_sessions)

@@ -34,6 +34,13 @@ _RUN_END_DELAY = 0.01
 _TASK_START_ITERATIONS = 8
 
 
+class _CheckEnd(asyncio.Future[None]):
+    """Resumes its tasks in FIFO order. A cancelled one receives its CancelledError only then."""
+
+    def cancel(self, msg: object = None) -> bool:
+        return False
+
+
 class _Waiters:
     """Wakes the tasks of one event loop when their operations end."""
 
@@ -44,8 +51,8 @@ class _Waiters:
         self.callbacks: dict[int, Callable[[], None]] = {}
         # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
         self.running_calls: set[_RunCall] = set()
-        # Is set when the newest commit that checks its holders, and each earlier one, has started.
-        self.check_end: asyncio.Event | None = None
+        # Completes when the newest commit that checks its holders, and each earlier one, has started.
+        self.check_end: _CheckEnd | None = None
         self._has_timer = False
         # The reader must not keep the context of the current task, whose variables may hold a transaction.
         contextvars.Context().run(loop.add_reader, self.queue.get_descriptor(), self.wake_tasks)
@@ -124,12 +131,21 @@ async def _wait_for(
     return operation.wait()
 
 
+def _wait_for_check(check_end: _CheckEnd | None) -> Awaitable[None]:
+    """Takes at least one iteration, because the tasks of a check that has just ended have yet to resume."""
+    return check_end if check_end and not check_end.done() else asyncio.sleep(0)
+
+
 async def _start_created_tasks() -> None:
     """Lets a task that has just been created start its `run` or `commit`."""
-    for _ in range(_TASK_START_ITERATIONS):
-        await asyncio.sleep(0)
-    if check_end := _get_waiters(asyncio.get_running_loop()).check_end:
-        await check_end.wait()
+    waiters = _get_waiters(asyncio.get_running_loop())
+    try:
+        for _ in range(_TASK_START_ITERATIONS):
+            await asyncio.sleep(0)
+    except asyncio.CancelledError:
+        await _wait_for_check(waiters.check_end)
+        raise
+    await _wait_for_check(waiters.check_end)
 
 
 class _RunCall:
@@ -203,19 +219,23 @@ class _CallOrder:
         self.deferred_call_count = 0
 
     async def defer_call(self, check: Awaitable[None] | None = None) -> None:
-        """Waits for `check`, for those of earlier calls, and at least one iteration. Tasks resume in FIFO order."""
+        """Waits for `check`, and then for those of earlier calls. Tasks resume in FIFO order, also if cancelled."""
         waiters = _get_waiters(asyncio.get_running_loop())
         earlier_end, own_end = waiters.check_end, None
         self.deferred_call_count += 1
         try:
             if check is not None:
-                own_end = waiters.check_end = asyncio.Event()
-                await check
-            await (earlier_end.wait() if earlier_end and not earlier_end.is_set() else asyncio.sleep(0))
+                own_end = waiters.check_end = _CheckEnd()
+                try:
+                    await check
+                except asyncio.CancelledError:
+                    await _wait_for_check(earlier_end)
+                    raise
+            await _wait_for_check(earlier_end)
         finally:
             self.deferred_call_count -= 1
             if own_end:
-                own_end.set()
+                own_end.set_result(None)
                 if waiters.check_end is own_end:
                     waiters.check_end = None
 
