@@ -11,6 +11,8 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 | 32570ad | Release 0.2.0 |
 | 6a666fef | Release 0.3.0. All later commits belong to 0.4.0 |
 
+[fix-reviews/](fix-reviews) has the model-labelled tests of the fixes of 0.4.0, and [one page](costs-of-0-4-0.md) has their measured cost.
+
 ## Decisions
 
 - [Opening sessions without delaying commits](activation.md)
