@@ -51,11 +51,11 @@ class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowPars
     if (snapshot_version_.count == 0) return version;
     const std::string_view text = snapshot_version_.text.value_or("");
     const auto [end, error] = std::from_chars(text.begin(), text.end(), version);
-    if (snapshot_version_.count == 1 && error == std::errc() && end == text.end() && version <= kMaxRestoredVersion) {
+    if (snapshot_version_.count == 1 && error == std::errc() && end == text.end()) {
       return version;
     }
     return make_error(ErrorCode::invalid_argument,
-                      "expected one field \"snapshot_version\" with an integer from 0 to {}", kMaxRestoredVersion);
+                      "expected one field \"snapshot_version\" with an unsigned 64-bit integer");
   }
 
   // NOLINTBEGIN(readability-identifier-naming): RapidJSON calls these.
