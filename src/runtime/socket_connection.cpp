@@ -69,9 +69,11 @@ void SocketConnection::send_frame(const google::protobuf::MessageLite& message) 
   if (is_output_closed_) return;
   const std::size_t payload_bytes = message.ByteSizeLong();
   // Moving the remainder only when it is the smaller part keeps the total cost linear.
-  if (written_bytes_ > 0 && written_bytes_ >= get_queued_bytes())
+  if (written_bytes_ > 0 && written_bytes_ >= get_queued_bytes() - backlog_bytes_)
     erase_prefix(output_, std::exchange(written_bytes_, 0));
-  std::string& buffer = tls_ ? plaintext_output_ : output_;
+  if ((backlog_.empty() ? get_queued_bytes() : backlog_.back().size()) >= kRetainedBufferBytes) backlog_.emplace_back();
+  if (!backlog_.empty()) backlog_bytes_ += sizeof(FrameLength) + payload_bytes;
+  std::string& buffer = !backlog_.empty() ? backlog_.back() : tls_ ? plaintext_output_ : output_;
   const std::size_t offset = buffer.size();
   const std::size_t new_size = offset + sizeof(FrameLength) + payload_bytes;
   buffer.resize_and_overwrite(new_size, [&](char* bytes, std::size_t /*capacity*/) {
@@ -188,19 +190,29 @@ void SocketConnection::flush_output() {
 }
 
 void SocketConnection::write_output() {
+  while (write_buffer() && !backlog_.empty()) {
+    backlog_bytes_ -= backlog_.front().size();
+    (tls_ ? plaintext_output_ : output_) = std::move(backlog_.front());
+    backlog_.pop_front();
+  }
+}
+
+bool SocketConnection::write_buffer() {
   if (!plaintext_output_.empty()) {
     if (!tls_->encrypt_bytes(plaintext_output_, output_)) abort_output();
     erase_prefix(plaintext_output_, plaintext_output_.size());
   }
-  if (get_queued_bytes() == 0) return;
+  if (written_bytes_ == output_.size()) return true;
   const ssize_t sent_bytes =
-      ::send(socket_.get_number(), output_.data() + written_bytes_, get_queued_bytes(), MSG_NOSIGNAL);
+      ::send(socket_.get_number(), output_.data() + written_bytes_, output_.size() - written_bytes_, MSG_NOSIGNAL);
   if (sent_bytes >= 0) {
     written_bytes_ += sent_bytes;
   } else if (errno != EAGAIN && errno != EINTR) {
     abort_output();
   }
-  if (get_queued_bytes() == 0) erase_prefix(output_, std::exchange(written_bytes_, 0));
+  if (written_bytes_ < output_.size()) return false;
+  erase_prefix(output_, std::exchange(written_bytes_, 0));
+  return true;
 }
 
 void SocketConnection::abort_output() {
@@ -208,6 +220,8 @@ void SocketConnection::abort_output() {
   ::shutdown(socket_.get_number(), SHUT_RDWR);
   is_output_closed_ = true;
   written_bytes_ = output_.size();
+  backlog_.clear();
+  backlog_bytes_ = 0;
 }
 
 void SocketConnection::close_socket() {
@@ -226,7 +240,8 @@ void SocketConnection::close_with_error(const Error& error) {
   close_socket();
   erase_prefix(plaintext_output_, plaintext_output_.size());
   erase_prefix(output_, output_.size());
-  written_bytes_ = 0;
+  written_bytes_ = backlog_bytes_ = 0;
+  backlog_.clear();
   CHECK(handler_ != nullptr);
   handler_->handle_close(error);
 }

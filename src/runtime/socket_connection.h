@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,7 +23,9 @@ class SocketConnection final : public Connection {
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   void send_frame(const google::protobuf::MessageLite& message) override;
-  std::size_t get_queued_bytes() const override { return plaintext_output_.size() + output_.size() - written_bytes_; }
+  std::size_t get_queued_bytes() const override {
+    return plaintext_output_.size() + output_.size() - written_bytes_ + backlog_bytes_;
+  }
   std::uint64_t get_received_bytes() const override { return received_bytes_; }
   Role get_peer_role() const override { return peer_role_; }
   ConnectPhase get_connect_phase() const override { return connect_phase_; }
@@ -43,6 +46,8 @@ class SocketConnection final : public Connection {
   void reject_frame(const Error& error);
   void schedule_flush();
   void write_output();
+  // Returns whether the socket has taken all frames before backlog_.
+  bool write_buffer();
   void abort_output();
   void close_socket();
   void close_with_error(const Error& error);
@@ -63,6 +68,10 @@ class SocketConnection final : public Connection {
   std::string plaintext_output_;         // With TLS: the frames that the next write encrypts into output_.
   std::string output_;
   std::size_t written_bytes_ = 0;  // The prefix of output_ that the socket has taken.
+  // The unencrypted frames after those, in buffers of limited size. One growing buffer would leave all its earlier
+  // copies resident.
+  std::list<std::string> backlog_;
+  std::size_t backlog_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
   ConnectPhase connect_phase_ = ConnectPhase::complete;
   bool is_flush_scheduled_ = false;
