@@ -24,5 +24,5 @@ The faults were 26 partitions of up to 1.2 s, of the clients or of one server's 
 
 ## Leads
 
-- By reading: a `run` that is cancelled while it waits for a check never starts. The end of `asyncio.run` therefore does not finish it.
+- By reading: a `run` that is cancelled while it waits for a check never starts. The end of `asyncio.run` therefore does not finish it. This is [fixed](../bugs/exit-dropped-run-behind-commit.md).
 - Not tried: partitions that outlast the timeout of `consume`, the attempts of claims that a restore brings back, gevent, sanitizers, Python 3.12 and 3.13.

@@ -234,3 +234,50 @@ def test_end_of_asyncio_run_reports_a_function_that_it_cancels(db, shared_cluste
     )
     assert result.stderr.count("a call of run failed during the shutdown") == 1, result.stderr
     assert db.snapshot().get(b"count") == (20).to_bytes(8, "little")
+
+
+DEFERRED_RUN_SCRIPT = """
+import asyncio, tillerkv.aio
+
+async def hold_transaction(tx):
+    try:
+        await asyncio.Event().wait()
+    finally:
+        for _ in range(40):
+            await asyncio.sleep(0)
+
+async def main():
+    global tasks
+    session = await tillerkv.aio.connect("{addresses}").open_session({client_id!r}, cache_ranges={cache_ranges!r})
+    tx = session.begin()
+    if {has_check}:
+        holder = asyncio.create_task(hold_transaction(tx))
+        await asyncio.sleep(0)
+        holder.cancel()
+    runs = [session.run(lambda tx, row=row: tx.append_row(b"log/", row), 100) for row in (b"1", b"2")]
+    tasks = [asyncio.create_task(call) for call in (tx.commit(), *runs)]
+    if {cancels_runs}:
+        await asyncio.sleep(0)
+        for task in tasks[1:]:
+            task.cancel()
+
+asyncio.run(main())
+"""
+
+
+@parametrize_cache
+@pytest.mark.parametrize("has_check, cancels_runs", [(False, False), (True, False), (True, True)])
+def test_end_of_asyncio_run_finishes_uncancelled_runs_behind_a_commit(
+    db, shared_cluster, client_id, cache_ranges, has_check, cancels_runs
+):
+    result = run_script(
+        DEFERRED_RUN_SCRIPT.format(
+            addresses=shared_cluster.addresses,
+            client_id=client_id,
+            cache_ranges=cache_ranges,
+            has_check=has_check,
+            cancels_runs=cancels_runs,
+        )
+    )
+    rows = [value for _, value in db.snapshot().get_range(b"log/", b"log0")]
+    assert (result.returncode, rows) == ((1, []) if cancels_runs else (0, [b"1", b"2"])), result.stderr

@@ -37,7 +37,11 @@ _TASK_START_ITERATIONS = 8
 class _CheckEnd(asyncio.Future[None]):
     """Resumes its tasks in FIFO order. A cancelled one receives its CancelledError only then."""
 
+    # True if one of the tasks was cancelled before the end of `asyncio.run`.
+    has_early_cancellation = False
+
     def cancel(self, msg: object = None) -> bool:
+        self.has_early_cancellation = self.has_early_cancellation or not is_runner_closing()
         return False
 
 
@@ -238,6 +242,17 @@ class _CallOrder:
                 own_end.set_result(None)
                 if waiters.check_end is own_end:
                     waiters.check_end = None
+
+    async def defer_run(self) -> bool:
+        """Returns True if the end of `asyncio.run` has cancelled the wait. Raises any other cancellation."""
+        check_end = _get_waiters(asyncio.get_running_loop()).check_end
+        try:
+            await self.defer_call()
+        except asyncio.CancelledError:
+            if not is_runner_closing() or (check_end and check_end.has_early_cancellation):
+                raise
+            return True
+        return False
 
 
 class Watch(_common.WatchBase):
@@ -444,12 +459,12 @@ class _TransactionSource(_common.SourceBase):
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
         attempt, call, run = None, None, ActiveRun()
         try:
-            if self._call_order.deferred_call_count:
-                await self._call_order.defer_call()
+            has_deferred_cancellation = self._call_order.deferred_call_count > 0 and await self._call_order.defer_run()
             attempt = self._source.begin_run(timeout)
             if record is not None:
                 attach_record(record, attempt)
             call = _RunCall(attempt)
+            call.has_deferred_cancellation = has_deferred_cancellation
             if self._is_cached:
                 await _wait_for(attempt.wait_for_turn(), call)
             while True:
