@@ -215,6 +215,8 @@ class RocksRowStore final : public RowStore {
     if (damage->message.contains(kStagedLinkPrefix) && flush_writes()) {
       const Result<void> result = probe_tables(damage_detector_.get_failed_request());
       if (!result && result.error().code == ErrorCode::corruption) damage = result.error();
+      // Later writes can hide the block from the probe. After the reopening, any read that reaches it names its table.
+      if (!damage->message.contains(".sst")) return FileDamage{};
     }
     return locate_damaged_blocks(database_.get_tables(), *damage);
   }

@@ -416,6 +416,9 @@ TEST_F(LogStorageTest, NeverWritesToSegmentAfterFailedSync) {
   ASSERT_EQ(append_record(create_record(2, 100, /*epoch=*/9)).error().code, ErrorCode::io_error);
   const std::string content = disk_.copy_image().at(get_segment_path(1));
   reopen_log();
+  // The truncation below would hide a write after the first block, and the recovery of the failed frame.
+  EXPECT_TRUE(disk_.copy_image().at(get_segment_path(1)) == content);
+  EXPECT_FALSE(log_.records.contains(2));
   append_range(2, 3);
   reopen_log();
   EXPECT_FALSE(log_.recovery.is_damaged);

@@ -46,6 +46,26 @@ class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterfac
     fs::copy(options_.directory, directory_ + "/image", fs::copy_options::recursive);
   }
 
+  // Ingests a damaged file, and reads it before its flush.
+  void read_damaged_ingestion() {
+    reopen_store();
+    std::string rows;
+    for (int index = 0; index < kRowCount; ++index)
+      append_row(rows, fmt::format("key/{:06}", index), std::string(100, 'v'));
+    require_success(store_->get_staged_files().write_file("rows", rows));
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(options_.directory)) {
+      if (entry.path().extension() != ".staged") continue;
+      std::fstream(entry.path(), std::ios::in | std::ios::out | std::ios::binary).seekp(20'000) << "damage";
+    }
+    require_success(store_->ingest_files({++version_, {{"key/", "key0"}}, {"rows"}}, {}, ""));
+    proto::ReadRequest request;
+    for (int index = 0; index < kRowCount; ++index)
+      append_string(*request.mutable_keys(), fmt::format("key/{:06}", index));
+    proto::ReadReply reply;
+    std::ignore = store_->read_rows(request, version_, reply);
+    ASSERT_TRUE(store_->get_damage());
+  }
+
   void flip_bits(std::uint64_t offset, std::size_t byte_count) const {
     std::fstream file(options_.directory + "/newest" + file_.name, std::ios::in | std::ios::out | std::ios::binary);
     std::string bytes(byte_count, '\0');
@@ -153,28 +173,30 @@ TEST_F(DamagedBlocksTest, LocatesNoRangeAfterCompactionOfTableWithDamagedFilter)
 }
 
 TEST_F(DamagedBlocksTest, ConfinesDamageThatReadFindsInIngestedFileBeforeItsFlush) {
-  reopen_store();
-  std::string rows;
-  for (int index = 0; index < kRowCount; ++index)
-    append_row(rows, fmt::format("key/{:06}", index), std::string(100, 'v'));
-  require_success(store_->get_staged_files().write_file("rows", rows));
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(options_.directory)) {
-    if (entry.path().extension() != ".staged") continue;
-    std::fstream(entry.path(), std::ios::in | std::ios::out | std::ios::binary).seekp(20'000) << "damage";
-  }
-  require_success(store_->ingest_files({++version_, {{"key/", "key0"}}, {"rows"}}, {}, ""));
-  proto::ReadRequest request;
-  for (int index = 0; index < kRowCount; ++index)
-    append_string(*request.mutable_keys(), fmt::format("key/{:06}", index));
-  proto::ReadReply reply;
-  std::ignore = store_->read_rows(request, version_, reply);
-  ASSERT_TRUE(store_->get_damage());
-
+  ASSERT_NO_FATAL_FAILURE(read_damaged_ingestion());
   const Result<FileDamage> damage = store_->locate_damage();
   require_success(damage);
   ASSERT_EQ(damage->ranges.size(), 1);
   EXPECT_GT(damage->ranges.front().begin, "key/000000");
   EXPECT_LT(damage->ranges.front().end, "key/010000");
+}
+
+TEST_F(DamagedBlocksTest, NeedsNoErasureIfLaterWritesHideDamageOfIngestedFile) {
+  ASSERT_NO_FATAL_FAILURE(read_damaged_ingestion());
+  std::string mutations;
+  append_mutation(mutations, {MutationType::clear_range, "key/", "key0"});
+  // Reads use the state of the first flush once the second has ended.
+  for (int flush = 0; flush < 2; ++flush) {
+    write_version(++version_, mutations);
+    require_success(store_->flush_writes());
+  }
+  const Result<FileDamage> damage = store_->locate_damage();
+  // The periodic recheck of the failed read may have reset the damage.
+  ASSERT_TRUE(damage || !store_->get_damage()) << damage.error().message;
+  if (damage) require_success(store_->remove_damage(*damage));
+  reopen_store();
+  EXPECT_FALSE(store_->get_damage());
+  EXPECT_TRUE(scan_range(*store_, kAllKeys, version_).rows.empty());
 }
 
 // An empty one would match no key.
