@@ -21,10 +21,21 @@ constexpr int kOutageRecordDelayFactor = 20;
 // A throttle that limits the rate lets batches through now and then, and counts as one for this long.
 constexpr Duration kThrottleLifetime = 1s;
 
+bool lacks_reports_of_targets(const ClusterView& view) {
+  const auto lacks_report = [&](const std::string& name) {
+    const ServerView& server = view.get_server(name);
+    return server.is_healthy && server.status && server.status->topology_index() != view.topology->index();
+  };
+  return std::ranges::any_of(view.topology->shards(), [&](const proto::Shard& shard) {
+    return std::ranges::any_of(shard.incoming(), lacks_report);
+  });
+}
+
 Plan create_plan(ClusterView view, std::uint64_t retention_index, std::uint64_t commit_index) {
   Plan plan{.topology_index = view.topology->index(),
             .trim_index = std::min(plan_trim_index(view, retention_index), commit_index),
-            .filling_server = find_filling_source(view)};
+            .filling_server = find_filling_source(view),
+            .lacks_reports = lacks_reports_of_targets(view)};
   view.trim_index = std::max(view.trim_index, plan.trim_index);
   proto::Topology next = plan_topology(view);
   if (next.SerializeAsString() != view.topology->SerializeAsString()) plan.next_topology = std::move(next);

@@ -46,6 +46,7 @@ struct Plan {
   std::uint64_t trim_index = 0;
   std::string filling_server;
   std::optional<proto::Topology> next_topology;
+  bool lacks_reports = false;  // A working target of a move has not yet reported on this topology.
 };
 
 // What the supervisor has concluded from the servers' reports. It is renewed in each planning interval, and whenever a

@@ -93,8 +93,9 @@ void TableManager::execute_plan(Plan plan) {
   filling_server_ = plan.filling_server;
   disk_limit_offset_ = filling_server_.empty() ? std::numeric_limits<std::int64_t>::max()
                                                : get_committed_offset() + options_.filling_disk_commit_bytes;
-  is_plan_overdue_ = plan.topology_index != log_.get_topology()->index();
-  if (is_plan_overdue_) return count_probe("plan_outdated");
+  const bool is_outdated = plan.topology_index != log_.get_topology()->index();
+  is_plan_overdue_ = is_outdated || plan.lacks_reports;
+  if (is_outdated) return count_probe("plan_outdated");
   trim_log(plan);
   if (plan.next_topology) log_.append_topology(std::move(*plan.next_topology));
 }

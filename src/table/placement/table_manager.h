@@ -72,7 +72,8 @@ class TableManager {
   std::unique_ptr<Timer> snapshot_timer_;
   TopologyPtr committed_topology_;
   bool is_planning_ = false;
-  // A topology change has prevented or outdated the last plan. Imports wait for the next, so that repairs continue.
+  // A topology change has prevented or outdated the last plan, or its reports. Imports wait for the next, so that
+  // repairs continue.
   bool is_plan_overdue_ = false;
   std::uint64_t trim_index_ = 0;
   std::string filling_server_;

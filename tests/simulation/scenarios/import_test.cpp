@@ -181,10 +181,21 @@ TEST_F(ImportTest, MergeThatKeepsFailingEndsAtTimeout) {
   require_value(publish_job());
 }
 
-TEST_F(ImportTest, DeadServerIsReplacedDuringContinuousImportSteps) {
+// The parameter is the time after which a server's report on a new topology can arrive.
+class ContinuousImportTest : public ImportTest, public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(ReportDelays, ContinuousImportTest, testing::Values(0ms, 600ms));
+
+TEST_P(ContinuousImportTest, DeadServerIsReplacedDuringContinuousImportSteps) {
   constexpr int kImporterCount = 8;
   dead_server_timeout_ = 3s;
   begin_parts(4, 0);
+  const auto first_times = std::make_shared<std::map<std::uint64_t, Duration>>();
+  intercept_frames(FrameAction::drop, [this, first_times](const SimulatedFrame& frame) {
+    if (frame.get_type() != proto::Message::kShardStatus) return false;
+    const proto::ShardStatus status = frame.decode_message().shard_status();
+    const Duration first_time = first_times->try_emplace(status.topology_index(), get_time()).first->second;
+    return status.has_shards() && get_time() < first_time + GetParam();
+  });
   bool is_stopping = false;
   int job_count = 0;
   const auto repeat_jobs = [&](ImportPlan plan) -> Future<void> {
@@ -211,6 +222,7 @@ TEST_F(ImportTest, DeadServerIsReplacedDuringContinuousImportSteps) {
   EXPECT_TRUE(is_replaced());
   EXPECT_GT(job_count, 100);
   is_stopping = true;
+  release_frames();
   require_value(wait_for(wait_for_all(std::move(importers))));
 }
 
