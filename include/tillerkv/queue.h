@@ -34,8 +34,8 @@ struct QueueMessage {
 };
 
 struct ConsumeOptions {
-  // After this many attempts in which its own handler has failed, timed out or crashed, a message moves to the queue
-  // whose name is `queue` + "/dead".
+  // After this many failed attempts, a message moves to the queue whose name is `queue` + "/dead". A timeout or a crash
+  // counts only if the message then fails again, in a batch of its own.
   std::uint32_t max_attempts = 5;
   // The number of messages that are claimed together and handled concurrently: 1 to 1,024.
   std::uint32_t concurrency = 1;

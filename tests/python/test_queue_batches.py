@@ -11,6 +11,7 @@ from local_cluster import wait_until
 
 import tillerkv
 import tillerkv.aio
+from tillerkv import _native
 
 TIMEOUT = 60
 CRASHING_CONSUMER = """
@@ -139,7 +140,6 @@ def test_cancellation_between_two_attempts_of_a_run_uses_no_attempt(db, shared_c
     assert read_values(db, b"log/") == [b"1"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the timeouts of a batch run while a handler blocks")
 def test_wait_for_a_handler_that_blocks_the_event_loop_uses_no_attempt(db, shared_cluster, caplog):
     async def block_batch(tx, message):
         started_values.add(message.value)
@@ -155,4 +155,56 @@ def test_wait_for_a_handler_that_blocks_the_event_loop_uses_no_attempt(db, share
     started_values, has_blocked = set(), asyncio.Event()
     db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"slow", b"1")])
     drain_queue(db, shared_cluster, b"mail", block_batch, timeout=1, max_attempts=1, concurrency=8)
+    assert read_values(db, b"log/") == [b"1"]
+
+
+def drain_after_unused_claims(db, cluster, claim_count):
+    db.run(lambda tx: tx.enqueue(b"mail", b"1"))
+    # Like dead processes, these consumers neither handle nor release their claims.
+    consumers = [_native.QueueConsumer(db._source, b"mail", 1, 1, 0.1) for _ in range(claim_count)]
+    for consumer in consumers:
+        consumer.claim_messages().wait()
+    drain_queue(db, cluster, b"mail", log_message, max_attempts=1)
+    return read_values(db, b"log/")
+
+
+def test_consumer_that_stops_before_the_handler_uses_no_attempt(db, shared_cluster):
+    assert drain_after_unused_claims(db, shared_cluster, 1) == [b"1"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a handler that crashes at once leaves the same rows")
+def test_two_consumers_that_stop_before_the_handler_use_no_attempt(db, shared_cluster):
+    assert drain_after_unused_claims(db, shared_cluster, 2) == [b"1"]
+
+
+@pytest.mark.parametrize("is_asyncio", [False, True])
+def test_keyboard_interrupt_of_a_handler_uses_no_attempt(db, shared_cluster, is_asyncio):
+    def raise_interrupt(tx, message):
+        raise KeyboardInterrupt
+
+    async def consume_messages():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            await database.consume(b"mail", raise_interrupt, max_attempts=1)
+
+    def consume_in_blocking_client():
+        with tillerkv.connect(shared_cluster.addresses) as database:
+            database.consume(b"mail", raise_interrupt, max_attempts=1)
+
+    db.run(lambda tx: tx.enqueue(b"mail", b"1"))
+    for _ in range(2):
+        with pytest.raises(KeyboardInterrupt):
+            asyncio.run(asyncio.wait_for(consume_messages(), TIMEOUT)) if is_asyncio else consume_in_blocking_client()
+    drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
+    assert read_values(db, b"log/") == [b"1"]
+
+
+@pytest.mark.parametrize("closes_session", [False, True])
+def test_close_on_the_thread_of_a_blocking_handler_uses_no_attempt(db, shared_cluster, client_id, closes_session):
+    db.run(lambda tx: tx.enqueue(b"mail", b"1"))
+    for _ in range(2):
+        with tillerkv.connect(shared_cluster.addresses) as database:
+            source = database.open_session(client_id) if closes_session else database
+            source.consume(b"mail", lambda tx, message: source.close(), max_attempts=1)
+        assert read_values(db, b"mail\0")
+    drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
     assert read_values(db, b"log/") == [b"1"]

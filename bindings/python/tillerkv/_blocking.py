@@ -23,6 +23,8 @@ _T = TypeVar("_T")
 
 # By thread and first attempt: the source of each blocking `run` that is in progress.
 _running_sources: dict[tuple[int, _native.Transaction], "_TransactionSource"] = {}
+# By thread and consumer: the source of each `consume` that is handling a claim, and that claim.
+_running_claims: dict[tuple[int, _native.QueueConsumer], tuple["_TransactionSource", bytes]] = {}
 
 
 class Watch(_common.WatchBase):
@@ -206,20 +208,28 @@ class _TransactionSource(_common.SourceBase):
         """
 
         def handle_claim(claim: bytes, tx: Transaction) -> object:
-            fields = wait_for(consumer.take_message(tx._transaction, claim))
-            return fields and handler(tx, _common.Message(*fields))
+            try:
+                fields = wait_for(consumer.take_message(tx._transaction, claim))
+                return fields and handler(tx, _common.Message(*fields))
+            except KeyboardInterrupt:
+                consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
+                raise
 
         if not callable(handler) or inspect.iscoroutinefunction(handler):
             raise TypeError(f"handler must be a function without `async`, not {handler!r:.100}")
         consumer = _native.QueueConsumer(self._source, queue, max_attempts, 1, timeout)
+        key = threading.get_ident(), consumer
         try:
             while claims := wait_for(consumer.claim_messages()):
                 try:
+                    _running_claims[key] = self, claims[0]
                     self.run(functools.partial(handle_claim, claims[0]), timeout)
                 except Exception as error:
                     _common.log_handler_error(queue, error)
                     wait_for(consumer.release_claim(claims[0]))
+                del _running_claims[key]
         finally:
+            _running_claims.pop(key, None)
             consumer.stop_claims()
 
     def _call_function(self, fn: Callable[[Transaction], _T], attempt: _native.Transaction) -> _T:
@@ -235,6 +245,9 @@ class _TransactionSource(_common.SourceBase):
 
     def _abandon_enclosing_runs(self) -> None:
         """A `run` cannot finish while its own function, or a signal handler on its thread, is waiting in `close`."""
+        for (thread_id, consumer), (source, claim) in _running_claims.copy().items():
+            if thread_id == threading.get_ident() and self._calls in source._calls.lineage:
+                consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
         for (thread_id, attempt), source in _running_sources.copy().items():
             if thread_id == threading.get_ident() and self._calls in source._calls.lineage:
                 attempt.abandon_run()

@@ -512,8 +512,8 @@ class _TransactionSource(_common.SourceBase):
                 fields = await _wait_for(consumer.take_message(tx._transaction, claim), tx._run_call)
                 result = fields and handler(tx, _common.Message(*fields))
                 return await result if inspect.isawaitable(result) else result
-            except asyncio.CancelledError:
-                if task and task.cancelling() > cancel_count:
+            except (asyncio.CancelledError, KeyboardInterrupt) as error:
+                if isinstance(error, KeyboardInterrupt) or task and task.cancelling() > cancel_count:
                     consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
                 raise
 

@@ -66,11 +66,10 @@ struct QueueConsumer::State {
   const std::variant<Database, Session> source;
   const std::string queue;
   const ConsumeOptions options;
-  const bool is_cached = false;
   const std::shared_ptr<client::ClientCore> core = begin_transaction().get_state().get_shared_core();
   std::stop_source stop_source{};
   const std::shared_ptr<QueueClaims> claims = std::make_shared<QueueClaims>(
-      core, queue, QueueClaims::Options{options.max_attempts, is_cached, stop_source.get_token(), read_system_clock});
+      core, queue, QueueClaims::Options{options.max_attempts, stop_source.get_token(), read_system_clock});
   const QueueRows& rows = claims->get_rows();
   std::optional<client::QueueSweeper> sweeper{};  // Absent while a call of claim_messages uses it.
   bool has_started = false;
@@ -108,9 +107,8 @@ Future<bool> QueueConsumer::State::claim_rows(const Transaction& transaction, st
        index < due_rows->size() && batch.size() < options.concurrency && byte_count < kMaxClaimBytes; ++index) {
     if (!messages[index]) co_return std::unexpected(std::move(messages[index].error()));
     std::optional<StoredMessage>& message = *messages[index];
-    // Any message of its batch may have crashed the consumer. Only an attempt of this one alone can tell.
-    const bool is_expired_batch = message && message->is_batched;
-    if (is_expired_batch && !batch.empty()) break;
+    const bool is_repetition = message && message->is_provisional;
+    if (is_repetition && !batch.empty()) break;
     const auto& [key, value] = (*due_rows)[index];
     add_key_conflict(transaction, key);
     if (message && message->message_id) add_key_conflict(transaction, message->body_key);
@@ -121,18 +119,18 @@ Future<bool> QueueConsumer::State::claim_rows(const Transaction& transaction, st
       std::ignore = transaction.clear(key);
       continue;
     }
-    if (is_expired_batch && message->attempt_count > 0) --message->attempt_count;
+    if (is_repetition && message->attempt_count > 0) --message->attempt_count;
     if (claims->is_exhausted(message->attempt_count++)) {
       QueueRows::remove_message(transaction, *message);
       rows.add_dead_letter(transaction, *message, index);
       continue;
     }
+    message->is_provisional = !is_repetition;
     batch.push_back(std::move(*message));
-    if (is_expired_batch) break;
+    if (is_repetition) break;
   }
   const std::uint64_t expiry_time = now + std::chrono::ceil<milliseconds>(options.timeout).count();
-  for (StoredMessage& message : batch) {
-    message.is_batched = batch.size() > 1;
+  for (const StoredMessage& message : batch) {
     new_claims.push_back({rows.move_message(transaction, message, expiry_time), rows.get_row_time(message.key)});
   }
   co_return !due_rows->empty();
@@ -217,7 +215,7 @@ QueueConsumer::QueueConsumer(const Database& database, std::string_view queue, c
     : state_(new State{database, std::string(queue), options}) {}
 
 QueueConsumer::QueueConsumer(const Session& session, std::string_view queue, const ConsumeOptions& options)
-    : state_(new State{session, std::string(queue), options, session.has_cache_ranges()}) {
+    : state_(new State{session, std::string(queue), options}) {
   session.wait_until_fenced({Timeout::max(), state_->stop_source.get_token()})
       .then([weak_state = std::weak_ptr(state_)](const Result<void>& result) {
         const std::shared_ptr<State> state = weak_state.lock();

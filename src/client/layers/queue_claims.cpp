@@ -62,12 +62,11 @@ Future<std::optional<QueueMessage>> QueueClaims::take_message(Transaction transa
 QueueClaims::Cause QueueClaims::classify_failure(Stage stage, std::optional<ErrorCode> error_code) const {
   if (error_code == ErrorCode::closed || error_code == ErrorCode::session_fenced) return Cause::unused;
   if (stage != Stage::handling) return options_.stop_token.stop_requested() ? Cause::unused : Cause::temporary_error;
-  // A binding may end a run at its timeout by a cancellation.
-  if (error_code == ErrorCode::timeout || error_code == ErrorCode::cancelled) {
-    return options_.is_serial ? Cause::batch_timeout : Cause::handler_failure;
+  if (!error_code) return Cause::handler_failure;
+  // A binding may end a run at its timeout by a cancellation, and a run repeats its rejections until its timeout.
+  if (error_code == ErrorCode::timeout || error_code == ErrorCode::cancelled || is_retryable_rejection(*error_code)) {
+    return Cause::timeout;
   }
-  // A run that repeats its rejections until its timeout may well be too slow ever to commit.
-  if (!error_code || is_retryable_rejection(*error_code)) return Cause::handler_failure;
   return is_temporary_error(*error_code) || error_code == ErrorCode::range_lost ? Cause::temporary_error
                                                                                 : Cause::handler_failure;
 }
@@ -135,11 +134,11 @@ Future<void> QueueClaims::commit_release(std::string key, Cause cause, std::uint
     if (!*loaded) co_return {};
     StoredMessage& message = **loaded;
     std::uint64_t time = get_unix_time();
-    message.is_batched &= cause == Cause::batch_timeout;
+    message.is_provisional &= cause == Cause::timeout;
     if (cause == Cause::unused || cause == Cause::temporary_error) {
       --message.attempt_count;
       time = cause == Cause::unused ? original_time : time + to_milliseconds(kTemporaryErrorDelay);
-    } else if (!message.is_batched && !is_exhausted(message.attempt_count)) {
+    } else if (!message.is_provisional && !is_exhausted(message.attempt_count)) {
       time += kFirstRetryDelayMs << std::min(message.attempt_count - 1, kMaxRetryDoublings);
     }
     rows_.move_message(transaction, message, time);

@@ -19,6 +19,7 @@ Future<void> wait_before_retry(ClientCore& core);
 
 // A consumer's claims, from their commit to that of their handler or their release. A claim counts an attempt in
 // advance, because its process may crash. Its release takes that back unless the handler has started and failed.
+// A timeout or an expiry proves neither; see StoredMessage::is_provisional.
 //
 // A release starts without a call from the application, and also while the client is closing, which waits for it. It
 // uses no session, because that may be closed or fenced by then. Thread-safe.
@@ -30,7 +31,6 @@ class QueueClaims : public std::enable_shared_from_this<QueueClaims> {
   };
   struct Options {
     std::uint32_t max_attempts;
-    bool is_serial;  // Handlers wait for each other, while all their timeouts are running.
     std::stop_token stop_token;
     QueueClock get_unix_time;
   };
@@ -59,7 +59,7 @@ class QueueClaims : public std::enable_shared_from_this<QueueClaims> {
   enum class Cause : std::uint8_t {
     unused,           // The message returns to its position.
     temporary_error,  // It returns after a constant delay.
-    batch_timeout,    // It returns as after an expiry.
+    timeout,          // It returns as after an expiry.
     handler_failure,  // The attempt counts.
   };
   struct Entry {

@@ -16,8 +16,8 @@ constexpr std::string_view kDeadQueueSuffix = "/dead";
 constexpr std::size_t kTimeBytes = 8;
 constexpr std::size_t kCountBytes = 4;
 constexpr std::size_t kStampBytes = 12;
-constexpr std::size_t kBatchFlagOffset = 8;  // In a versionstamp.
-constexpr unsigned char kBatchFlag = 0x80;
+constexpr std::size_t kProvisionalFlagOffset = 8;  // In a versionstamp.
+constexpr unsigned char kProvisionalFlag = 0x80;
 // The longest name whose "t" keys are valid.
 constexpr std::size_t kMaxStoredNameBytes = kMaxKeyBytes - kSeparator.size() - 1 - kTimeBytes - kStampBytes;
 // The longest name that has a dead-letter queue.
@@ -85,7 +85,7 @@ Future<std::optional<StoredMessage>> QueueRows::load_message(const Transaction& 
   }
   message.attempt_count = decode_integer(std::string_view(body).substr(0, kCountBytes));
   message.value = std::move(body.erase(0, kCountBytes));
-  message.is_batched = (row.key[prefix_.size() + kTimeBytes + kBatchFlagOffset] & kBatchFlag) != 0;
+  message.is_provisional = (row.key[prefix_.size() + kTimeBytes + kProvisionalFlagOffset] & kProvisionalFlag) != 0;
   message.key = std::move(row.key);
   co_return message;
 }
@@ -120,8 +120,8 @@ void QueueRows::add_dead_letter(const Transaction& transaction, const QueueMessa
 std::string QueueRows::move_message(const Transaction& transaction, const StoredMessage& message,
                                     std::uint64_t time) const {
   std::string stamp = message.key.substr(message.key.size() - kStampBytes);
-  char& flags = stamp[kBatchFlagOffset];
-  flags = static_cast<char>(message.is_batched ? flags | kBatchFlag : flags & ~kBatchFlag);
+  char& flags = stamp[kProvisionalFlagOffset];
+  flags = static_cast<char>(message.is_provisional ? flags | kProvisionalFlag : flags & ~kProvisionalFlag);
   std::string new_key = make_time_prefix(time) + stamp;
   const std::string body = encode_integer(message.attempt_count, kCountBytes) + message.value;
   std::ignore = transaction.clear(message.key);

@@ -7,7 +7,7 @@
 //   "d" versionstamp(12)         -> attempt_count(4) value        Its body. Both rows have the same versionstamp.
 //
 // A claim counts an attempt, and moves the message to the time at which that attempt expires. It is the new "t" key.
-// The top bit of a versionstamp's 4-byte index is StoredMessage::is_batched.
+// The top bit of a versionstamp's 4-byte index is StoredMessage::is_provisional.
 #pragma once
 
 #include <functional>
@@ -22,8 +22,9 @@ struct StoredMessage : QueueMessage {
   std::string key;       // Of the "t" row.
   std::string body_key;  // Empty without an ID.
   bool is_replaceable = false;
-  // The last attempt was claimed together with others. If it expires, another message may have been the cause.
-  bool is_batched = false;
+  // The last attempt does not count if it expires or times out, because an outage, another message or a crash before
+  // the handler may have been the cause. It is then repeated alone, without this flag.
+  bool is_provisional = false;
 };
 
 // Reads and writes the rows of one queue. Thread-safe.
@@ -47,7 +48,7 @@ class QueueRows {
   static void remove_message(const Transaction& transaction, const StoredMessage& message);
   // `index` orders the dead letters of one transaction.
   void add_dead_letter(const Transaction& transaction, const QueueMessage& message, std::size_t index) const;
-  // Also stores attempt_count and is_batched. Returns the new key.
+  // Also stores attempt_count and is_provisional. Returns the new key.
   std::string move_message(const Transaction& transaction, const StoredMessage& message, std::uint64_t time) const;
 
  private:
