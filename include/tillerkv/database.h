@@ -100,7 +100,7 @@ struct ClientStatistics {
 // owner lease has ended.
 // A thread-safe handle. Commits may be concurrent: they take effect in the order of their submission, or are aborted.
 // One with a caller-owned sequence therefore waits for the earlier ones, and the later ones wait for it.
-// Destroying its last copy and its transactions closes it in the background, but unlike `close` leaves the client ID
+// Destroying its last copy and its transactions ends it in the background, but unlike `close` leaves the client ID
 // with its owner lease.
 //
 // A cached session keeps the rows of its cache_ranges in the client, and pipelines its commits:

@@ -89,7 +89,8 @@ class Transaction : public Reader {
   // Adds a message for `consume`, or removes the pending one with an ID. Neither reads, so neither conflicts.
   Result<void> enqueue(std::string_view queue, std::string_view value, const EnqueueOptions& options = {}) const;
   Result<void> cancel_message(std::string_view queue, std::string_view message_id) const;
-  // Makes the transaction conflict as if it had read [begin, end) at its snapshot, which only a read chooses.
+  // Makes the transaction conflict as if it had read [begin, end) at its snapshot. If no read chooses one, that is the
+  // newest version that this client had seen at the first such call.
   Result<void> add_read_conflict_range(std::string_view begin, std::string_view end) const;
 
   // Waits for reads in progress, and fails if their continuations use the transaction. Yields the commit version; for

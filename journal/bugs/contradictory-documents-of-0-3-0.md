@@ -38,7 +38,7 @@ The cause was that a fix or a limit was written on one page only. Each was decid
 | Every timeout defaults to 30 s, but some calls have 1 s or none | The manual lists them. A watch has none in C, Go and C# |
 | Any retryable error allows another `commit`, but a decided commit repeats its result | After a rejection the transaction must run again. Another `commit` helps only after a refusal, and a caller's sequence has no retryable error |
 | A session's commits take effect in order, but concurrent calls have none | The order is that of submission, which only a cache fixes for concurrent calls of `run` |
-| A dropped session keeps its owner, but destroying it closes it, and `close` releases the ID | Destruction ends the session without a release, so that a failing engine's actors stay listed. The manual says so; the comment in `database.h` still says "closes" |
+| A dropped session keeps its owner, but destroying it closes it, and `close` releases the ID | Destruction ends the session without a release, so that a failing engine's actors stay listed. The manual and `database.h` say so |
 | The log's retention sets how far a reader may lag, but `purge` trims it | The pages on the change feed and on gaps name `purge` |
 | An archive has no retention limit on its reads, but must read an import within the retention | A late read leaves a gap in that range, and does not fail the writer, as the table of gaps says |
 | Reading the log and restoring need the admin role, but a prefix restore does not, and the change feed named no role | Only system rows need it. The table of roles names the feed and the prefix restore |

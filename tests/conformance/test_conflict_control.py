@@ -122,6 +122,17 @@ def test_conflict_range_is_validated_at_the_version_of_an_earlier_read(has_confl
     assert has_conflict(lambda tx: tx.get_range(b"k", b"l", snapshot=True), key, add_conflict_range) == expected
 
 
+@pytest.mark.parametrize("key, expected", [(b"k0", False), (b"k1", True)])
+def test_conflict_range_of_a_run_without_reads(has_conflict, key, expected):
+    assert has_conflict(lambda tx: tx.add_read_conflict_range(b"k1", b"k2"), key) == expected
+
+
+def test_new_client_commits_a_conflict_range_without_reads(db, connect, shared_cluster):
+    db.run(lambda tx: tx.set(b"k1", b"old"))
+    connect(shared_cluster.addresses).run(lambda tx: [tx.add_read_conflict_range(b"k", b"l"), tx.set(b"k1", b"new")])
+    assert db.snapshot().get(b"k1") == b"new"
+
+
 def test_conflict_range_of_begin(source, store_rows):
     reading_tx, blind_tx = source.begin(), source.begin()
     reading_tx.get(b"other")
@@ -129,9 +140,9 @@ def test_conflict_range_of_begin(source, store_rows):
         tx.add_read_conflict_range(b"k", b"l")
         tx.set(b"result", b"")
     store_rows({b"k1": b""})
-    assert blind_tx.commit() > 0
-    with pytest.raises(tillerkv.ConflictError):
-        reading_tx.commit()
+    for tx in (reading_tx, blind_tx):
+        with pytest.raises(tillerkv.ConflictError):
+            tx.commit()
     with pytest.raises(tillerkv.InvalidArgumentError):
         source.begin().add_read_conflict_range(b"l", b"k")
 

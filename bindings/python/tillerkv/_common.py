@@ -285,7 +285,7 @@ class TransactionBase(ReaderBase):
 
     @invalidate_on_error
     def add_read_conflict_range(self, begin: bytes, end: bytes) -> None:
-        """Makes the transaction conflict as if it had read [begin, end) at its snapshot, which only a read chooses."""
+        """Makes the transaction conflict as if it had read [begin, end) at its snapshot, or without reads, by now."""
         self._start_call().add_read_conflict_range(begin, end)
 
     @invalidate_on_error

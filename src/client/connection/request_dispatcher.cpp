@@ -70,6 +70,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
 void RequestDispatcher::advance_known_point(const proto::CommitPoint& point) {
   if (point.index() <= known_point_.index()) return;
   known_point_ = point;
+  known_version_.store(point.version(), std::memory_order_relaxed);
   inheritable_point_.set_value(point);
 }
 

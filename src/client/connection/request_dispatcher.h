@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -44,8 +45,8 @@ class RequestDispatcher {
   std::uint64_t submit_request(proto::Message message, Instant deadline, Callback callback);
   // Ends the request with ErrorCode::cancelled, unless it has ended. A copy that was sent may still take effect.
   void cancel_request(std::uint64_t id);
-  // Of the newest commit point that this client has received.
-  Version get_known_version() const { return known_point_.version(); }
+  // Of the newest commit point that this client has received. Callable from any thread.
+  Version get_known_version() const { return known_version_.load(std::memory_order_relaxed); }
   // Returns where to add the other objects that the callback of request `id` needs.
   ReplyPrefetcher& prefetch_for_reply(std::uint64_t id, const std::shared_ptr<PipelineCall>& call);
   PinSender& get_pins() { return pins_; }
@@ -101,6 +102,7 @@ class RequestDispatcher {
   WatchSet& watches_;
   RangeCache& range_cache_;
   proto::CommitPoint known_point_;  // As received, with its tag.
+  std::atomic<Version> known_version_ = known_point_.version();
   ForkSafeValue<proto::CommitPoint> inheritable_point_;
   NodeConnections connections_;
   NodeSelector selector_;

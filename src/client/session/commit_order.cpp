@@ -15,7 +15,8 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-bool CommitOrder::check_predecessors(const std::shared_ptr<SessionState>& session, std::uint64_t sequence) {
+bool CommitOrder::check_predecessors(const std::shared_ptr<SessionState>& session, std::uint64_t sequence,
+                                     std::uint64_t position) {
   CommitOrder& order = session->commit_order;
   // The leader refuses the commit.
   if (session->entry->is_fenced) return true;
@@ -26,7 +27,8 @@ bool CommitOrder::check_predecessors(const std::shared_ptr<SessionState>& sessio
   }
   if (order.caller_commits_.empty()) return true;
   const CallerCommit& oldest = order.caller_commits_.front();
-  if (oldest.sequence == sequence) return true;
+  // A later commit is listed already if it has timed out while it waited behind this one.
+  if (oldest.sequence == sequence || oldest.position > position) return true;
   if (oldest.pending_count == 0) request_outcome(session, oldest.sequence);
   return false;
 }

@@ -18,8 +18,9 @@ class CommitOrder {
   enum class Ending : std::uint8_t { committed, rejected, unknown, refused };
 
   // Returns true if a commit may be sent. `sequence` is caller-owned, or 0 if the session will assign one. Otherwise
-  // the session's waiting commits are checked again after the next decision.
-  static bool check_predecessors(const std::shared_ptr<SessionState>& session, std::uint64_t sequence);
+  // the session's waiting commits are checked again after the next decision. `position` is from allocate_position.
+  static bool check_predecessors(const std::shared_ptr<SessionState>& session, std::uint64_t sequence,
+                                 std::uint64_t position);
   bool is_undecided(std::uint64_t caller_sequence) const;
 
   // Numbers the first calls of `commit`. Those that time out while they wait are submitted in any order.

@@ -113,7 +113,7 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   if (attempt.cached_reads_) {
     attempt.cached_reads_->encode_reads(request);
   } else if (has_reads) {
-    request.set_snapshot_version(attempt.get_snapshot_version());
+    request.set_snapshot_version(attempt.get_conflict_version());
     // A transaction without mutations is submitted again after a timeout.
     request.set_reads(attempt.read_ranges_.get_packed());
   }

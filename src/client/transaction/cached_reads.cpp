@@ -25,9 +25,9 @@ void CachedReads::set_snapshot_version(Version version) {
 }
 
 // Like a scan, the range is split around the session's own writes, which would otherwise conflict with it (R2).
-void CachedReads::add_conflict_range(const ReadRange& range) {
-  const auto [oldest_version, oldest_sequence] = oldest_origins_;
-  if (oldest_version == 0 && oldest_sequence == 0) return;
+void CachedReads::add_conflict_range(const ReadRange& range, Version default_version) {
+  auto [oldest_version, oldest_sequence] = oldest_origins_;
+  if (oldest_version == 0 && oldest_sequence == 0) oldest_version = default_version;
   for (std::string begin(range.begin); begin < range.end;) {
     auto span = cache_.get_overlay().find_span(begin, range.end, /*is_reverse=*/false, oldest_version);
     if (const ReadRange gap{begin, span ? span->begin : range.end}; gap.begin < gap.end) {

@@ -25,8 +25,9 @@ class CachedReads {
   // The servers have answered a read without conflicts at `version` (R6).
   void set_snapshot_version(Version version);
   bool has_snapshot_version() const { return snapshot_version_ != 0; }
-  // Makes `range` conflict with every write that any read so far may have missed.
-  void add_conflict_range(const ReadRange& range);
+  // Makes `range` conflict with every write that any read so far may have missed, or without any read, with those after
+  // `default_version`.
+  void add_conflict_range(const ReadRange& range, Version default_version);
 
   // Returns the packed ranges of all groups.
   std::string concatenate_groups();

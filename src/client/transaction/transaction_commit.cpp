@@ -93,6 +93,8 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     if (session_) order_position_ = session_->commit_order.allocate_position();
     const std::lock_guard lock(mutex_);
     commit_id_ = caller_id;
+  } else if (session_) {
+    order_position_ = session_->commit_order.allocate_position();
   }
   commit_callback_ = std::move(callback);
   const std::uint64_t sequence = caller_id ? caller_id->sequence : 0;
@@ -125,7 +127,7 @@ bool TransactionState::check_predecessors(std::uint64_t sequence) {
   if (is_session_sequence(sequence) || (sequence == 0 && mutations_.empty())) return true;
   // The repetition of a commit that has been decided meanwhile only fetches its outcome.
   if (was_ordered_ && sequence != 0 && !session_->commit_order.is_undecided(sequence)) return true;
-  return CommitOrder::check_predecessors(session_, sequence);
+  return CommitOrder::check_predecessors(session_, sequence, order_position_);
 }
 
 void TransactionState::join_commit(Instant deadline, CommitCallback callback) {
@@ -154,6 +156,10 @@ void TransactionState::join_commit(Instant deadline, CommitCallback callback) {
     first(result);
     if (*second) (*second)(result);
   };
+}
+
+Version TransactionState::get_conflict_version() const {
+  return get_snapshot_version() != 0 ? get_snapshot_version() : conflict_range_version_;
 }
 
 Result<void> TransactionState::check_size(const TransactionSize& mutation_size) {
@@ -226,7 +232,7 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   request.set_client_id(id.client_id);
   request.set_sequence(id.sequence);
   if (session_) request.set_generation(session_->entry->generation);
-  request.set_snapshot_version(get_snapshot_version());
+  request.set_snapshot_version(get_conflict_version());
   const Instant now = core_->get_loop().get_time();
   encode_call_timeout(request, deadline - now);
   if (run_) run_->encode_reservation(request, now);
@@ -306,7 +312,7 @@ void TransactionState::send_validation(bool has_reads, Instant deadline, Request
   // `run` reports no conflict of a validation.
   request.set_needs_conflict_version(!run_);
   if (has_reads) {
-    request.set_snapshot_version(get_snapshot_version());
+    request.set_snapshot_version(get_conflict_version());
     request.set_reads(read_ranges_.get_packed());
   }
   if (session_) {

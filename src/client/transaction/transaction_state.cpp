@@ -123,16 +123,19 @@ Result<void> TransactionState::add_conflict_range(std::string_view begin, std::s
   }
   auto lock = lock_for_call();
   RETURN_IF_ERROR(lock);
-  if (!conflict_ranges_) conflict_ranges_ = std::make_unique<ReadRanges>();
+  if (!conflict_ranges_) {
+    conflict_ranges_ = std::make_unique<ReadRanges>();
+    conflict_range_version_ = std::max<Version>(core_->get_dispatcher().get_known_version(), 1);
+  }
   if (begin < end) conflict_ranges_->add_range({begin, end});
   return {};
 }
 
 void TransactionState::merge_conflict_ranges() {
   const std::unique_ptr<ReadRanges> ranges = std::move(conflict_ranges_);
-  if (!ranges || (!cached_reads_ && get_snapshot_version() == 0)) return;
+  if (!ranges) return;
   visit_read_ranges(ranges->get_packed(), [this](const ReadRange& range) {
-    cached_reads_ ? cached_reads_->add_conflict_range(range) : read_ranges_.add_range(range);
+    cached_reads_ ? cached_reads_->add_conflict_range(range, conflict_range_version_) : read_ranges_.add_range(range);
   });
 }
 

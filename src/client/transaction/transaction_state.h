@@ -124,8 +124,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback);
   // Requires seal_transaction(). `caller_id` has been validated.
   void start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback);
-  // Requires seal_transaction(), and that the reads have ended. Makes the ranges of add_conflict_range count as reads,
-  // if any read has chosen a version.
+  // Requires seal_transaction(), and that the reads have ended. Makes the ranges of add_conflict_range count as reads.
   void merge_conflict_ranges();
   // True if the reads may see pending writes of the session, which no stored version has yet.
   bool has_cached_reads() const { return cached_reads_.has_value(); }
@@ -164,6 +163,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void wait_for_reads(Instant deadline, Task task);
 
   // transaction_commit.cpp
+  // The version after which a write to `read_ranges_` is a conflict.
+  Version get_conflict_version() const;
   Result<void> check_commit_preconditions();
   // Also puts the read ranges in the order that a request needs.
   Result<void> check_size(const TransactionSize& mutation_size);
@@ -206,6 +207,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::string annotation_;
   TransactionSize mutation_size_;
   std::unique_ptr<ReadRanges> conflict_ranges_;
+  // Precedes every commit that follows the first call of add_conflict_range. It applies if no read chooses a version.
+  Version conflict_range_version_ = 0;
   std::unique_ptr<Error> write_error_;   // Of the first invalid call.
   std::weak_ptr<void> coroutine_token_;  // The registered coroutines own it.
   std::optional<CommitId> commit_id_;
@@ -234,7 +237,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::vector<std::uint64_t> deferred_watch_ids_;
   CommitCallback commit_callback_;      // Set while a commit is in progress.
   std::uint64_t ordered_sequence_ = 0;  // Of that commit, once the session's CommitOrder awaits its ending.
-  std::uint64_t order_position_ = 0;    // In that order, if the caller owns the sequence.
+  std::uint64_t order_position_ = 0;    // In that order.
   bool was_ordered_ = false;            // That order has known the caller's sequence.
   bool has_submitted_ = false;          // The reads have been given to a commit or validation.
   bool has_caller_id_ = false;          // The caller has chosen commit_id_.

@@ -117,6 +117,29 @@ TEST_F(CommitTest, SessionAcknowledgesOnlyDeliveredSequences) {
   EXPECT_EQ(first.commits.back().generation(), 3);
 }
 
+TEST_F(CommitTest, WaitingCommitAbortsNoLaterCommitThatTimesOutFirst) {
+  const Session session = open_session();
+  const auto start_commit = [&](CommitOptions options) {
+    const Transaction transaction = session.begin();
+    EXPECT_TRUE(transaction.set("key", "value"));
+    return transaction.commit(options);
+  };
+  std::uint64_t sequence = 0;
+  for (const bool is_caller_owned : {true, false}) {
+    first.commits.clear();
+    first.add_error(ErrorCode::overloaded, /*was_forwarded=*/false, /*count=*/5);
+    Future<Version> pending_commit = start_commit({.client_id = "actor", .sequence = ++sequence});
+    Future<Version> waiting_commit =
+        start_commit(is_caller_owned ? CommitOptions{.client_id = "actor", .sequence = ++sequence} : CommitOptions{});
+    EXPECT_THAT(wait_for(start_commit({.client_id = "actor", .sequence = ++sequence, .timeout = 10ms})),
+                HasError(ErrorCode::unknown_outcome, false));
+    EXPECT_TRUE(wait_for(std::move(pending_commit)));
+    EXPECT_TRUE(wait_for(std::move(waiting_commit)));
+    EXPECT_TRUE(wait_for(start_commit({.client_id = "actor", .sequence = sequence})));
+    EXPECT_THAT(first.commits, Each(Property(&Request::kind, testing::Ne(Request::GET_OUTCOME)))) << is_caller_owned;
+  }
+}
+
 TEST_F(CommitTest, SessionCloseAcknowledgesEverythingButUnknownOutcome) {
   const Session session = open_session();
   ASSERT_TRUE(commit_write(session));
