@@ -1,3 +1,4 @@
+using System.Diagnostics;
 using System.Threading.Tasks.Sources;
 
 namespace TillerKv;
@@ -18,17 +19,20 @@ internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
         !completion.IsCompleted ? ValueTaskSourceStatus.Pending
         : call.IsCompletedSuccessfully ? ValueTaskSourceStatus.Succeeded
         : call.IsCanceled ? ValueTaskSourceStatus.Canceled
+        : IsCalledByAsTask() ? ValueTaskSourceStatus.Pending
         : ValueTaskSourceStatus.Faulted;
 
     public void OnCompleted(
         Action<object?> continuation, object? state, short token, ValueTaskSourceOnCompletedFlags flags)
     {
-        var usesContext = flags.HasFlag(ValueTaskSourceOnCompletedFlags.UseSchedulingContext);
-        completion.ConfigureAwait(usesContext).GetAwaiter().OnCompleted(() =>
+        void Continue()
         {
             if (call.Exception?.InnerException is { } error) ProcessExit.AddAwaiter(error, state);
             continuation(state);
-        });
+        }
+        var usesContext = flags.HasFlag(ValueTaskSourceOnCompletedFlags.UseSchedulingContext);
+        if (completion.IsCompleted && call.IsFaulted && IsCalledByAsTask()) Continue();
+        else completion.ConfigureAwait(usesContext).GetAwaiter().OnCompleted(Continue);
     }
 
     public T GetResult(short token)
@@ -39,6 +43,14 @@ internal sealed class AcceptedCall<T> : IValueTaskSource<T>, IValueTaskSource
     }
 
     void IValueTaskSource.GetResult(short token) => GetResult(token);
+
+    // AsTask passes its task to OnCompleted only if the call is pending. OnCompleted then completes that task at once,
+    // and is the nearer caller when the task asks for the status again.
+    private static bool IsCalledByAsTask() => new StackTrace().GetFrames()
+        .Select(frame => frame.GetMethod())
+        .SkipWhile(method => method?.DeclaringType?.Assembly == typeof(Database).Assembly)
+        .TakeWhile(method => method?.DeclaringType?.Assembly == typeof(ValueTask).Assembly)
+        .Any(method => method?.Name == "GetTaskForValueTaskSource");
 
     private async Task TrackCall(Database database, Func<Task<T>> start)
     {

@@ -9,5 +9,11 @@ Found by a model acting as tester (model-labelled).
 | A `submit` fails in a forked `multiprocessing` worker | `os._exit` runs no exit handler | The failed worker wraps `os._exit` | `test_exit_status_of_a_worker_reports_its_unseen_failure` |
 | C#: the application's task fails, and stays reachable | .NET reports only collected tasks | The call records the tasks that await it, and the exit inspects them | The scenario `KeepFailedTask` |
 
-The C# fix reads private fields of `Task`, and reports nothing more on a runtime without them. It misses a task that starts to await a call only after
-its failure, because .NET then passes no continuation (`KeepTaskOfAnEndedCall`, expected to fail). C and C++ still leave the exit status alone.
+The C# fix reads private fields of `Task`, and reports nothing more on a runtime without them. C and C++ still leave the exit status alone.
+
+.NET passes no continuation for a call that has already failed. For `AsTask()`, the call therefore reports itself as pending, and completes the task before `AsTask` returns
+(`KeepTaskOfAnEndedCall`). It recognizes that caller on the stack, which only a failed call inspects; the time was not measured.
+
+An `async` method that awaits a failed call is still missed (`KeepTaskThatAwaitsAnEndedCall`, expected to fail). Its task is created after the library's last call, and .NET has no
+way to list tasks. So the library cannot tell that program from one that has read the task's `Exception`. Reporting "pending" to the `await` would reveal the task, but the optimizer makes that query
+identical to `IsCompleted` and `IsFaulted`. A failed call would then look unfinished, and not faulted, to a program that asks.

@@ -279,6 +279,20 @@ internal sealed class Scenarios(string addresses)
         KeptTasks.Add(call.AsTask());
     }
 
+    public void KeepObservedTaskOfAnEndedCall()
+    {
+        KeepTaskOfAnEndedCall();
+        Trace.Assert(KeptTasks[0].Exception?.InnerException is TillerKvException);
+    }
+
+    public void KeepTaskThatAwaitsAnEndedCall()
+    {
+        static async Task AwaitCall(ValueTask call) => await call;
+        var call = db.RunAsync(tx => tx.Clear(new byte[] { 0xff }));
+        SpinWait.SpinUntil(() => call.IsCompleted);
+        KeptTasks.Add(AwaitCall(call));
+    }
+
     public void DiscardFailedTask() => StartFailingTask();
 
     public void CollectFailedTask()

@@ -46,6 +46,7 @@ def test_end_of_a_cancelled_run_says_whether_it_was_applied(db, run_scenario):
         ("WriteInAnExitHandler", 2),
         ("ReturnDeferredWork", 2),
         ("KeepObservedTask", 0),
+        ("KeepObservedTaskOfAnEndedCall", 0),
         ("ContinueAfterIteratorErrors", 0),
         ("EndRunsWhileTheirFunctionsWait", 2),
     ],
@@ -95,7 +96,8 @@ def test_handled_interrupt_leaves_the_database_open(db, run_scenario):
         "DiscardFailedTask",
         "CollectFailedTask",
         "KeepFailedTask",
-        pytest.param("KeepTaskOfAnEndedCall", marks=pytest.mark.xfail(strict=True, reason="AsTask() hides this task")),
+        "KeepTaskOfAnEndedCall",
+        pytest.param("KeepTaskThatAwaitsAnEndedCall", marks=pytest.mark.xfail(strict=True, reason="no continuation")),
     ],
 )
 def test_unseen_failure_is_reported_once(run_scenario, name):
