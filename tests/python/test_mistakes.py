@@ -3,6 +3,8 @@
 import asyncio
 import collections
 import concurrent.futures
+import contextlib
+import contextvars
 import os
 import pathlib
 import re
@@ -11,6 +13,7 @@ import sys
 import threading
 import time
 import types
+import weakref
 
 import pytest
 
@@ -276,3 +279,41 @@ def test_interpreter_exits_while_daemon_threads_are_in_calls(shared_cluster):
 def test_run_may_return_an_iterator_over_its_rows(db):
     db.run(lambda tx: tx.set(b"key", b""))
     assert list(db.run(lambda tx: (key for key, _ in tx.get_range(b"", b"\xff")))) == [b"key"]
+
+
+current_transaction = contextvars.ContextVar("current_transaction")
+
+
+global_transaction = None
+
+
+class Item:
+    def __init__(self, key):
+        self.key = key
+
+    def clear_row(self):
+        global_transaction.clear(self.key)
+
+
+@pytest.mark.parametrize(
+    "create_result, uses_transaction",
+    [
+        (lambda keys: (key for key in keys), False),
+        (lambda keys: map(Item, keys), False),
+        (lambda keys: reversed(list(map(Item, keys))), False),
+        (lambda keys: (item.key for item in map(Item, keys)), False),
+        (lambda keys: (current_transaction.get().clear(key) for key in keys), True),
+        (lambda keys: (global_transaction.clear(key) for key in keys), True),
+        (lambda keys: (item.clear_row() for item in list(map(Item, keys))), True),
+        (lambda keys: map(Item.clear_row, map(Item, keys)), True),
+    ],
+)
+def test_iterator_is_refused_only_if_the_transaction_stays_reachable(db, create_result, uses_transaction):
+    def list_items(tx):
+        global global_transaction
+        global_transaction = tx if uses_transaction else weakref.proxy(tx)
+        current_transaction.set(global_transaction)
+        return create_result([b"key"])
+
+    with pytest.raises(TypeError, match="after the commit") if uses_transaction else contextlib.nullcontext():
+        assert len(list(contextvars.copy_context().run(db.run, list_items))) == 1
