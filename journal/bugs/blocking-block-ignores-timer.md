@@ -15,5 +15,5 @@ Found by a model acting as tester (model-labelled).
 - **Cost.** Each asyncio transaction sets a context variable twice. If marked work still exists, the commit lists the young generations of the garbage
   collector. A callback of the collector records the marked work that leaves them, so no commit visits all tasks.
 - **Limits.** At an explicit commit, a task that reaches the transaction only through a shared actor or a context variable is indistinguishable from correct
-  code ([proof](late-work-half-transfer.md)). Nothing is checked if another task than that of `begin` calls `commit()`, because the holders may be waiting for
-  that task. A task tracks its newest 64 open transactions.
+  code ([proof](late-work-half-transfer.md)). A [later fix](explicit-commit-missed-callbacks-and-helpers.md) covers a commit by another task than that of `begin`.
+  A task tracks its newest 64 open transactions.

@@ -10,3 +10,5 @@ Found by a model acting as tester (model-labelled).
   `last_committed_sequence`, and their new commits would be taken for repetitions.
 - **Test.** `test_cleanup_of_a_successor_discards_only_the_outcomes_that_sessions_assigned`, which runs the code of the page.
 - **Cost.** A program that copied the old advice and owns sequences must add the condition.
+- **Still open.** `test_unconditional_cleanup_keeps_the_outcomes_of_caller_owned_sequences` is expected to fail. Its calls are exactly those of a successor that reads `last_committed_sequence`,
+  records that payment as done, and acknowledges it. That acknowledgement must discard the outcome and bar the lower sequences, so no library can serve both programs.

@@ -7,4 +7,5 @@ Found by a model that read the code, and reproduced by a model acting as tester 
 - **Fix.** This wait defers it too. A `run` that the program has cancelled before still does not start.
 - **Test.** `test_end_of_asyncio_run_finishes_uncancelled_runs_behind_a_commit`.
 - **Cost and limits.** If the function of such a run awaits anything but its transaction, the exit waits for it until the run's timeout, as for one that waited for its turn in a cached session.
-  If the program has cancelled any task that waits for the same check, the run is still dropped and reported.
+- **Later fix.** The run was still dropped if the program had cancelled any other task that waited for the same check. Each task now waits on a future of its own
+  (`test_end_of_asyncio_run_finishes_or_reports_each_commit`).

@@ -169,34 +169,20 @@ def test_expired_claim_passes_to_another_consumer(db, source, executor, message_
     assert (consumer.result(TIMEOUT), read_log(db)) == (None, [b"gift"])
 
 
-def test_outage_during_the_read_of_a_handler_uses_no_attempt(db, source, shared_cluster, executor):
-    def read_during_outage(tx, message):
-        if has_failed.is_set():
-            tx.get(b"~uncached")
-            return log_message(tx, message)
-        try:
-            with shared_cluster.pause_servers(shared_cluster.node_addresses):
-                tx.get(b"~uncached")
-        finally:
-            has_failed.set()
+def test_first_timeout_of_a_handler_uses_no_attempt(db, source, executor):
+    def wait_for_release(tx, message):
+        has_started.set()
+        is_released.wait(TIMEOUT)
 
-    has_failed = threading.Event()
+    has_started, is_released = threading.Event(), threading.Event()
     db.run(lambda tx: tx.enqueue(b"mail", b"gift"))
-    consumer = executor.submit(source.consume, b"mail", read_during_outage, 1, max_attempts=1)
-    assert has_failed.wait(TIMEOUT)
-    wait_until(lambda: not db.snapshot().get_range(b"mail", b"mail/"), "an empty queue")
+    consumer = executor.submit(source.consume, b"mail", wait_for_release, 2, max_attempts=1)
+    assert has_started.wait(TIMEOUT)
     source.close()
+    executor.submit(db.consume, b"mail", log_message, max_attempts=1)
+    wait_until(lambda: not db.snapshot().get_range(b"mail", b"mail/"), "an empty queue")
+    is_released.set()
     assert (consumer.result(TIMEOUT), read_log(db)) == (None, [b"gift"])
-
-
-def test_handler_that_always_times_out_moves_its_message_to_the_dead_letter_queue(db, source, executor):
-    def exceed_timeout(tx, message):
-        time.sleep(1.1)
-
-    db.run(lambda tx: tx.enqueue(b"mail", b"gift"))
-    executor.submit(source.consume, b"mail", exceed_timeout, 1, max_attempts=1)
-    executor.submit(db.consume, b"mail/dead", log_message)
-    wait_for_value(db, b"gift")
 
 
 def test_idle_consumer_commits_nothing_and_ends_at_a_fence(db, connect, shared_cluster, client_id, executor):

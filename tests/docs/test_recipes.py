@@ -30,6 +30,13 @@ def test_cursor_stays_before_a_change_whose_application_times_out(db):
         exec(code, names | {"apply_change": apply_change, "save_cursor": save_cursor})
 
 
+@pytest.mark.xfail(strict=True, raises=tillerkv.OutcomeDiscardedError, reason="a deliberate call is the same call")
+def test_unconditional_cleanup_keeps_the_outcomes_of_caller_owned_sequences(db, client_id):
+    version = db.open_session(client_id).begin().commit(client_id, 7)
+    db.acknowledge_outcomes(client_id, db.open_session(client_id).last_committed_sequence)
+    assert db.get_outcome(client_id, 7).version == version
+
+
 def test_cleanup_of_a_successor_discards_only_the_outcomes_that_sessions_assigned(db, client_id):
     code, session = read_code("sessions.md", "Client IDs and sequences"), db.open_session(client_id)
     version = session.begin().commit(client_id, 7)

@@ -44,3 +44,47 @@ except tillerkv.ClosedError:
 """
     )
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_calls_from_the_native_thread_pool_return(db, shared_cluster, client_id):
+    result = run_script(
+        f"""
+import gevent.monkey
+gevent.monkey.patch_all()
+import faulthandler, tillerkv
+faulthandler.dump_traceback_later(100, exit=True)
+db, pool = tillerkv.connect("{shared_cluster.addresses}"), gevent.get_hub().threadpool
+def add_one(tx):
+    tx.add(b"count", 1)
+session = pool.apply(lambda: db.open_session({client_id!r}, cache_ranges=[(b"a", b"z")]))
+pool.apply(lambda: session.submit(add_one).result())
+db.run(add_one)
+pool.map(db.run, [add_one] * 200)
+session.submit(add_one).result()
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    assert db.snapshot().get(b"count") == (203).to_bytes(8, "little")
+
+
+def test_waiting_timer_fails_only_the_commit_of_a_transaction_that_it_holds(db, shared_cluster):
+    result = run_script(
+        f"""
+import gevent.monkey
+gevent.monkey.patch_all()
+import threading, tillerkv
+db = tillerkv.connect("{shared_cluster.addresses}")
+for key in b"held", b"unrelated":
+    try:
+        with db.begin() as tx:
+            tx.set(key, b"")
+            timer = threading.Timer(3600, print, [tx if key == b"held" else None])
+            timer.start()
+    except tillerkv.InvalidArgumentError:
+        pass
+    finally:
+        timer.cancel()
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    assert db.snapshot().get_range(b"a", b"z") == [(b"unrelated", b"")]

@@ -281,3 +281,69 @@ def test_end_of_asyncio_run_finishes_uncancelled_runs_behind_a_commit(
     )
     rows = [value for _, value in db.snapshot().get_range(b"log/", b"log0")]
     assert (result.returncode, rows) == ((1, []) if cancels_runs else (0, [b"1", b"2"])), result.stderr
+
+
+COMMIT_EXIT_SCRIPT = """
+import asyncio, tillerkv, tillerkv.aio
+
+async def hold_transaction(tx):
+    try:
+        await asyncio.Event().wait()
+    finally:
+        for _ in range(40):
+            await asyncio.sleep(0)
+
+async def write_gold(tx):
+    tx.set(b"gold", b"1")
+    cycle = [tx]  # The check then takes several iterations.
+    cycle.append(cycle)
+
+async def write_in_block(db, has_mistake=False):
+    async with db.begin() as tx:
+        await write_gold(tx)
+        if has_mistake:
+            asyncio.create_task(asyncio.sleep(3600, tx))
+
+async def commit_conflict(db):
+    await (tx := db.begin()).get(b"other")
+    tx.set(b"gold", b"1")
+    await db.run(lambda other: other.set(b"other", b""))
+    asyncio.create_task(tx.commit())
+
+async def commit_beside_task(db):
+    (tx := db.begin()).set(b"gold", b"1")
+    asyncio.create_task(asyncio.sleep(3600, tx))
+    asyncio.create_task(tx.commit())
+
+async def cancel_other_run_behind_check(db):
+    holder = asyncio.create_task(hold_transaction(tx := db.begin()))
+    await asyncio.sleep(0)
+    holder.cancel()
+    calls = tx.commit(), db.run(write_gold, record=tillerkv.RunRecord()), db.run(write_gold)
+    tasks = list(map(asyncio.create_task, calls))
+    await asyncio.sleep(0)
+    tasks[1].cancel()
+
+async def main():
+    db = tillerkv.aio.connect("{addresses}")
+    {statement}
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize(
+    "statement, exit_code, expected",
+    [
+        ("asyncio.create_task(write_in_block(db))", 0, b"1"),
+        ("asyncio.create_task(db.run(write_gold))", 0, b"1"),
+        ("asyncio.create_task(write_in_block(db, has_mistake=True))", 1, None),
+        ("await commit_conflict(db)", 1, None),
+        ("await commit_beside_task(db)", 1, None),
+        ("await cancel_other_run_behind_check(db)", 0, b"1"),
+    ],
+)
+def test_end_of_asyncio_run_finishes_or_reports_each_commit(db, shared_cluster, statement, exit_code, expected):
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    has_report = "a commit failed during the shutdown" in result.stderr
+    assert (result.returncode, has_report, db.snapshot().get(b"gold")) == (exit_code, exit_code == 1, expected)

@@ -112,3 +112,23 @@ def test_claim_that_lands_before_its_cancellation_is_released(db, shared_cluster
             wait_until(lambda: db.get_owner(client_id) is None, "the release")
 
     asyncio.run(cancel_claim())
+
+
+def test_cancelled_task_that_stays_referenced_releases_the_claims_of_its_loop(db, shared_cluster, client_id):
+    async def open_sessions(engine, lease):
+        async for _ in engine.open_sessions({client_id: []}, lease=lease):
+            pass
+
+    async def cancel_loop():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as engine:
+            lease = await engine.open_lease(client_id, ttl=600)
+            with shared_cluster.pause_servers(shared_cluster.get_table_addresses()):
+                task = asyncio.create_task(open_sessions(engine, lease))
+                await asyncio.sleep(0)
+            wait_until(lambda: db.get_owner(client_id), "the claim")
+            task.cancel()
+            await asyncio.wait([task])
+            wait_until(lambda: db.get_owner(client_id) is None, "the release")
+            assert task.cancelled()
+
+    asyncio.run(cancel_loop())

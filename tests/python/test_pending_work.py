@@ -61,6 +61,26 @@ async def commit_inside_block(database, function):
         await tx.commit()
 
 
+async def commit_in_helper_task(database, function):
+    async def write_and_commit(tx):
+        await function(tx)
+        await tx.commit()
+
+    await asyncio.create_task(write_and_commit(database.begin()))
+
+
+async def commit_in_older_worker(database, function):
+    async def serve_request():
+        await function(tx := await requests.get())
+        await tx.commit()
+
+    requests = asyncio.Queue()
+    worker = asyncio.create_task(serve_request())
+    requests.put_nowait(database.begin())
+    await worker
+
+
+FOREIGN_COMMITS = [commit_in_helper_task, commit_in_older_worker]
 EXPLICIT_COMMITS = [commit_directly, commit_in_task, commit_beside_newer_transaction, commit_inside_block]
 STARTED_WORK_NAMES = ["task", "wait_for", "closures", "methods", "large_container", "deep_container", "timer"]
 
@@ -119,6 +139,11 @@ async def keep_in_actor_with_background_work(tx):
     start_timer(lambda: account)
 
 
+async def keep_finished_callback(tx):
+    stored_objects.append(asyncio.get_running_loop().call_soon(add_credit, tx))
+    await asyncio.sleep(0)
+
+
 async def keep_expired_timer(tx):
     has_expired = asyncio.Event()
     stored_objects.append(asyncio.get_running_loop().call_later(0, lambda: (add_credit(tx), has_expired.set())))
@@ -130,13 +155,14 @@ async def keep_expired_timer(tx):
     [
         keep_in_actor_with_background_work,
         keep_expired_timer,
+        keep_finished_callback,
         start_unrelated_task,
         gather_accounts,
         catch_error_of_wait_for,
         cancel_nested_task,
     ],
 )
-@pytest.mark.parametrize("start_call", EXPLICIT_COMMITS)
+@pytest.mark.parametrize("start_call", [*EXPLICIT_COMMITS, *FOREIGN_COMMITS])
 def test_correct_explicit_commit_succeeds(db, shared_cluster, start_call, use_transaction):
     async def debit_account(tx):
         tx.add(b"debit", -1)
@@ -157,6 +183,71 @@ def test_task_may_commit_for_the_tasks_that_wait_for_it(db, shared_cluster):
 
     run_with_database(shared_cluster, debit_account)
     assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize("mistake_name", [*STARTED_WORK_NAMES, "future_callback"])
+@pytest.mark.parametrize("start_call", FOREIGN_COMMITS)
+def test_work_of_the_committing_task_fails_a_transaction_of_another(db, shared_cluster, start_call, mistake_name):
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        stored_objects.append(MISTAKES[mistake_name](tx))
+
+    assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
+def test_task_may_commit_for_one_that_waits_for_an_event(db, shared_cluster):
+    async def commit_and_signal(tx):
+        tx.add(b"credit", 1)
+        await tx.commit()
+        has_committed.set()
+
+    async def debit_account(tx):
+        tx.add(b"debit", -1)
+        stored_objects.append(asyncio.create_task(commit_and_signal(tx)))
+        await asyncio.wait_for(has_committed.wait(), 120)
+
+    has_committed = asyncio.Event()
+    run_with_database(shared_cluster, lambda database: asyncio.create_task(debit_account(database.begin())))
+    assert len(db.snapshot().get_range(b"a", b"z")) == 2
+
+
+@pytest.mark.parametrize("callback_count", [1, 2, 3, 4, 9, 200])
+@pytest.mark.parametrize("scheduler_name", ["call_soon", "call_later", "future"])
+@pytest.mark.parametrize("start_call", [commit_directly, commit_in_task])
+def test_ready_callback_fails_an_explicit_commit(db, shared_cluster, start_call, scheduler_name, callback_count):
+    def credit_after(remaining_count, tx):
+        loop = asyncio.get_running_loop()
+        if remaining_count == 0:
+            stored_objects.append(asyncio.create_task(credit_later(tx)))
+        elif scheduler_name == "call_soon":
+            loop.call_soon(credit_after, remaining_count - 1, tx)
+        elif scheduler_name == "call_later":
+            loop.call_later(0, credit_after, remaining_count - 1, tx)
+        else:
+            add_done_callback(loop.create_future(), lambda _: credit_after(remaining_count - 1, tx)).set_result(None)
+
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        credit_after(callback_count, tx)
+
+    assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
+def test_task_that_shares_an_actor_may_write_to_its_next_transaction(db, shared_cluster):
+    """Until the first commit has returned, this program equals the mistake of the next test."""
+
+    async def write_batches(database):
+        account = Account(database.begin())
+        account.tx.add(b"debit", -1)
+        task = asyncio.create_task(account.credit_later())
+        await account.tx.commit()
+        account.tx, loop = database.begin(), asyncio.get_running_loop()
+        loop.time = lambda get_time=loop.time: get_time() + 3600
+        await task
+        await account.tx.commit()
+
+    run_with_database(shared_cluster, write_batches)
+    assert len(db.snapshot().get_range(b"a", b"z")) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a correct actor has the same references")
@@ -455,3 +546,44 @@ def test_close_follows_earlier_commits_whenever_their_check_ends(shared_cluster,
             assert first_version < second_version
 
     run_with_database(shared_cluster, close_sessions)
+
+
+async def append_in_block(session, value):
+    async with session.begin() as tx:
+        tx.append_row(b"log/", value)
+        await leave_young_cycle(tx)  # The check then takes several iterations.
+
+
+@pytest.mark.parametrize("cache_ranges", [[], [(b"a", b"z")]])
+def test_later_calls_and_close_follow_a_block_that_has_ended(db, shared_cluster, client_id, cache_ranges):
+    async def append_rows(database):
+        session = await database.open_session(client_id, cache_ranges=cache_ranges)
+        (tx := session.begin()).append_row(b"log/", b"1")
+        await asyncio.gather(
+            append_in_block(session, b"0"),
+            tx.commit(),
+            append_in_block(session, b"2"),
+            session.run(lambda tx: tx.append_row(b"log/", b"3")),
+            session.close(),
+        )
+
+    run_with_database(shared_cluster, append_rows)
+    assert [value for _, value in db.snapshot().get_range(b"log/", b"log0")] == [b"0", b"1", b"2", b"3"]
+
+
+def test_concurrent_blocks_start_their_commits_together(shared_cluster):
+    async def write_in_block(database):
+        async with database.begin() as tx:
+            tx.add(b"count", 1)
+
+    async def count_iterations(database):
+        calls = asyncio.gather(*(write_in_block(database) for _ in range(200)))
+        await asyncio.sleep(0)
+        iteration_count = 0
+        while database._call_order.deferred_call_count > 0:
+            await asyncio.sleep(0)
+            iteration_count += 1
+        await calls
+        return iteration_count
+
+    assert 0 < run_with_database(shared_cluster, count_iterations) < 10

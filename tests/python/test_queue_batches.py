@@ -180,31 +180,63 @@ def test_two_consumers_that_stop_before_the_handler_use_no_attempt(db, shared_cl
 @pytest.mark.parametrize("is_asyncio", [False, True])
 def test_keyboard_interrupt_of_a_handler_uses_no_attempt(db, shared_cluster, is_asyncio):
     def raise_interrupt(tx, message):
+        attempt_counts.append(message.attempt_count)
         raise KeyboardInterrupt
 
     async def consume_messages():
         async with tillerkv.aio.connect(shared_cluster.addresses) as database:
-            await database.consume(b"mail", raise_interrupt, max_attempts=1)
+            await database.consume(b"mail", raise_interrupt)
 
     def consume_in_blocking_client():
         with tillerkv.connect(shared_cluster.addresses) as database:
-            database.consume(b"mail", raise_interrupt, max_attempts=1)
+            database.consume(b"mail", raise_interrupt)
 
+    attempt_counts = []
     db.run(lambda tx: tx.enqueue(b"mail", b"1"))
-    for _ in range(2):
+    for _ in range(3):
         with pytest.raises(KeyboardInterrupt):
             asyncio.run(asyncio.wait_for(consume_messages(), TIMEOUT)) if is_asyncio else consume_in_blocking_client()
-    drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
-    assert read_values(db, b"log/") == [b"1"]
+    assert attempt_counts == [1, 1, 1]
 
 
 @pytest.mark.parametrize("closes_session", [False, True])
 def test_close_on_the_thread_of_a_blocking_handler_uses_no_attempt(db, shared_cluster, client_id, closes_session):
+    def close_source(tx, message):
+        attempt_counts.append(message.attempt_count)
+        source.close()
+
+    attempt_counts = []
     db.run(lambda tx: tx.enqueue(b"mail", b"1"))
-    for _ in range(2):
+    for _ in range(3):
         with tillerkv.connect(shared_cluster.addresses) as database:
             source = database.open_session(client_id) if closes_session else database
-            source.consume(b"mail", lambda tx, message: source.close(), max_attempts=1)
-        assert read_values(db, b"mail\0")
-    drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
+            source.consume(b"mail", close_source)
+    assert attempt_counts == [1, 1, 1]
+
+
+@pytest.mark.parametrize("cache_ranges", [None, [(b"a", b"z")]])
+def test_outage_during_the_read_of_a_handler_uses_no_attempt(db, shared_cluster, cache_ranges, caplog):
+    async def read_during_outage(tx, message):
+        with shared_cluster.pause_servers(paused_addresses.pop() if paused_addresses else []):
+            await tx.get(b"~uncached")
+        log_message(tx, message)
+
+    caplog.set_level(logging.CRITICAL)
+    paused_addresses = [shared_cluster.node_addresses]
+    db.run(lambda tx: tx.enqueue(b"mail", b"1"))
+    drain_queue(db, shared_cluster, b"mail", read_during_outage, cache_ranges, timeout=3, max_attempts=1)
     assert read_values(db, b"log/") == [b"1"]
+
+
+def test_handler_that_always_times_out_is_called_twice_for_each_attempt(db, shared_cluster, caplog):
+    async def wait_forever(tx, message):
+        attempt_counts.append(message.attempt_count)
+        await asyncio.Event().wait()
+
+    caplog.set_level(logging.CRITICAL)
+    attempt_counts = []
+    db.run(lambda tx: tx.enqueue(b"mail", b"1"))
+    drain_queue(db, shared_cluster, b"mail", wait_forever, timeout=1, max_attempts=2)
+    # A run that times out before its handler starts causes further calls.
+    assert attempt_counts.count(1) >= 2 and attempt_counts.count(2) >= 2 and max(attempt_counts) == 2
+    assert len(read_values(db, b"mail/dead")) == 1

@@ -5,8 +5,15 @@ import asyncio
 import pytest
 import uvloop
 from test_interruption import run_with_source, test_record_has_the_pending_commit_behind_every_wrapper  # noqa: F401
+from test_hidden_work import test_future_callback_that_is_ready_in_any_iteration_causes_no_partial_commit  # noqa: F401
+from test_pending_callbacks import (  # noqa: F401
+    test_callback_of_cancelled_work_allows_the_commit,
+    test_pending_callback_fails_the_transaction,
+)
 from test_pending_work import (  # noqa: F401
+    test_cancellation_exempts_only_the_tasks_that_it_reaches,
     test_correct_explicit_commit_succeeds,
+    test_ready_callback_fails_an_explicit_commit,
     test_started_work_fails_an_explicit_commit,
     test_task_that_fails_during_the_check_fails_the_commit,
 )

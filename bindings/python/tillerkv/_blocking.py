@@ -324,12 +324,16 @@ class Stream(_ownership.StreamBase[_T]):
         return self
 
     def __next__(self) -> _T:
-        while not self._is_closed:
-            if (element := self._take_element()) is not None:
-                return element
-            with self._start_read() as read:
-                if not self._finish_read(read, wait_for(read.operation)) and not self._buffer.elements:
-                    break
+        try:
+            while not self._is_closed:
+                if (element := self._take_element()) is not None:
+                    return element
+                with self._start_read() as read:
+                    if not self._finish_read(read, wait_for(read.operation)) and not self._buffer.elements:
+                        break
+        except BaseException:
+            del self  # A stored exception must not keep the stream open.
+            raise
         raise StopIteration
 
 

@@ -91,6 +91,12 @@ def _report_active_runs() -> None:
         logging.getLogger("tillerkv").error("the exit left %d calls of run unfinished; wait for them first", run_count)
 
 
+def report_commit_failure(error: Exception) -> None:
+    """For a commit that has failed during a shutdown, whose caller sees only a cancellation."""
+    logging.getLogger("tillerkv").error("a commit failed during the shutdown of its event loop", exc_info=error)
+    set_failure_exit_status()
+
+
 def is_runner_closing() -> bool:
     """True while the end of `asyncio.run` waits for the tasks that it has cancelled."""
     return any(

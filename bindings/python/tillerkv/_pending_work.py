@@ -17,7 +17,7 @@ import sys
 import threading
 import traceback
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -54,10 +54,11 @@ class _WorkReference(weakref.ref[Any]):
 class _Marker:
     """Lives as long as a context that was copied inside its scope."""
 
-    __slots__ = ("transaction", "is_open", "position", "promoted_work", "__weakref__")
+    __slots__ = ("transaction", "scope", "is_open", "position", "promoted_work", "__weakref__")
 
-    def __init__(self, transaction: TransactionBase) -> None:
+    def __init__(self, transaction: TransactionBase, scope: "WorkScope") -> None:
         self.transaction = weakref.ref(transaction)
+        self.scope = scope
         self.is_open = True
         self.position = next(_positions)
         # Includes its work that has left the young generations of the garbage collector. Dead references drop out.
@@ -65,17 +66,26 @@ class _Marker:
 
 
 class WorkScope:
-    """Identifies the work that a task starts between the creation of a transaction and `close`."""
+    """Identifies the work that a task starts between its creation or first use of a transaction, and `close`."""
 
     __slots__ = ("_marker", "_task_id")
 
     def __init__(self, transaction: TransactionBase) -> None:
-        marker = _Marker(transaction)
+        marker = _Marker(transaction, self)
         self._marker = weakref.ref(marker, _open_scopes.discard)
         self._task_id = _get_task_id()
         _open_scopes.add(self._marker)
         older_markers = _current_scopes.get()[-_MAX_SCOPE_COUNT:]
         _current_scopes.set((*filter(_is_open, older_markers), marker))
+
+    def get_own_scope(self, transaction: TransactionBase) -> "WorkScope":
+        """Returns the current task's scope for `transaction`, which starts now if the task has none."""
+        if self._task_id == (task_id := _get_task_id()):
+            return self
+        for marker in _current_scopes.get():
+            if marker.scope._task_id == task_id and marker.transaction() is transaction:
+                return marker.scope
+        return WorkScope(transaction)
 
     def close(self, lists_work: bool) -> list[Any]:
         """Returns the work that still exists."""
@@ -91,19 +101,27 @@ class WorkScope:
         _open_scopes.discard(self._marker)
         return []
 
-    async def check_holders(self, transaction: TransactionBase, holders: list[Any]) -> None:
-        """Fails `transaction` unless the work soon releases it without an error, as it does after a cancellation."""
-        work_by_id, is_held = {id(work): work for work in holders}, True
+    async def check_holders(
+        self, transaction: TransactionBase, work: list[Any], defer_cancellation: Callable[[], bool]
+    ) -> None:
+        """Fails `transaction` unless `work` soon releases it without an error, as it does after a cancellation."""
+        tasks, past_handles, is_held = set[Any](), set[_WorkReference](), True
+        has_uncancelled_holder = _is_held_by(transaction, itertools.filterfalse(_is_cancelling, work))
         try:
             for _ in range(_MAX_CLEANUP_ITERATIONS):
-                await asyncio.sleep(0)
+                tasks.update(task for task in work if isinstance(task, asyncio.Task))
+                past_handles.update(map(_WorkReference, filter(_may_be_ready, work)))
+                work[:] = itertools.filterfalse(_may_be_ready, work)
+                await _sleep_in_check(None if has_uncancelled_holder else defer_cancellation, 0)
                 # A holder may have passed the transaction to new work.
-                work_by_id.update({id(work): work for work in filter(_is_pending, self._list_work())})
-                if not (is_held := _is_held_by(transaction, filter(_is_pending, work_by_id.values()))):
+                past_ids = {id(reference()) for reference in past_handles}
+                work[:] = {id(value): value for value in work + self._list_work() if id(value) not in past_ids}.values()
+                work[:] = filter(_is_pending, work)
+                if not (is_held := _is_held_by(transaction, work)):
                     break
         finally:
             _open_scopes.discard(self._marker)
-            if is_held or _is_held_by(transaction, _list_failure_frames(list(work_by_id.values()))):
+            if is_held or _is_held_by(transaction, _list_failure_frames(list(tasks))):
                 transaction._transaction.invalidate(PENDING_WORK_REASON)
 
     def _remove_marker(self) -> bool:
@@ -139,8 +157,8 @@ def _get_task_id() -> int:
 
 
 def _list_young_work() -> list[Any]:
-    uvloop_types = (uvloop.TimerHandle,) if (uvloop := sys.modules.get("uvloop.loop")) else ()
-    return _native.list_instances((asyncio.Future, asyncio.TimerHandle, *uvloop_types), 1)
+    uvloop_types = (uvloop.Handle, uvloop.TimerHandle) if (uvloop := sys.modules.get("uvloop.loop")) else ()
+    return _native.list_instances((asyncio.Future, asyncio.Handle, *uvloop_types), 1)
 
 
 def _list_contexts(work: object) -> list[contextvars.Context]:
@@ -171,8 +189,17 @@ gc.callbacks.append(_record_promoted_work)
 def _is_pending(work: Any) -> bool:
     if isinstance(work, asyncio.Future):
         return not work.done()
-    # A timer of asyncio keeps its callback after the call. One of uvloop has no such attribute, and releases it.
-    return not work.cancelled() and getattr(work, "_scheduled", True)
+    return not work.cancelled()
+
+
+def _is_cancelling(work: Any) -> bool:
+    return isinstance(work, asyncio.Task) and work.cancelling() > 0
+
+
+def _may_be_ready(work: Any) -> bool:
+    """True for a callback or due timer, which looks the same after its call. It runs within one iteration."""
+    # A timer of uvloop has no such attribute, and releases its callback after the call.
+    return not isinstance(work, asyncio.Future) and not getattr(work, "_scheduled", hasattr(work, "when"))
 
 
 def _is_held_by(transaction: TransactionBase, roots: Iterable[object]) -> bool:
@@ -221,6 +248,9 @@ def check_thread_timers(transaction: TransactionBase) -> None:
 
 def _is_waiting(timer: threading.Timer) -> bool:
     """A function that has started may have signalled its completion already."""
+    if count_waiters := getattr(timer.finished, "linkcount", None):
+        # With gevent, a greenlet reaches the wait before `start` returns.
+        return not timer.finished.is_set() and count_waiters() > 0
     if timer.finished.is_set() or vars(timer.finished)["_cond"]._waiters:
         return not timer.finished.is_set()
     # Its thread may not have reached the wait, which is the first statement of `Timer.run`.
@@ -239,12 +269,28 @@ def _list_failure_frames(work: list[Any]) -> list[object]:
     return [frame for error in errors if error is not None for frame, _ in traceback.walk_tb(error.__traceback__)]
 
 
-async def await_release(reference: "weakref.ref[Any]", work: list[Any], task: "asyncio.Task[Any] | None") -> bool:
+async def _sleep_in_check(defer_cancellation: Callable[[], bool] | None, delay: float) -> None:
+    """Pass None if a shutdown may cancel a holder, which then releases the transaction without doing its part."""
+    try:
+        await asyncio.sleep(delay)
+    except asyncio.CancelledError:
+        if defer_cancellation is None or not defer_cancellation():
+            raise
+
+
+async def await_release(
+    reference: "weakref.ref[Any]",
+    work: list[Any],
+    task: "asyncio.Task[Any] | None",
+    defer_cancellation: Callable[[], bool],
+) -> bool:
     """Does what `_reachability.await_release` does, for a transaction whose scope has returned `work`."""
+    has_tasks = any(isinstance(value, asyncio.Task) and not value.done() and not value.cancelling() for value in work)
+    sleep = functools.partial(_sleep_in_check, None if has_tasks else defer_cancellation)
     # `wait_for` leaves them in a reference cycle, which may have reached the oldest generation.
     frames = _list_failure_frames(work)
     with _watch_failures(reference, work):
-        return await _reachability.await_release(reference, task, frames)
+        return await _reachability.await_release(reference, task, frames, sleep)
 
 
 @contextlib.contextmanager

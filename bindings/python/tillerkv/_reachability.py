@@ -13,7 +13,7 @@ import inspect
 import sys
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from types import CoroutineType, FrameType, GeneratorType, ModuleType
 from typing import Any
 
@@ -44,7 +44,12 @@ def wait_for_release(reference: weakref.ref[Any]) -> bool:
     return True
 
 
-async def await_release(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None", frames: list[object]) -> bool:
+async def await_release(
+    reference: weakref.ref[Any],
+    task: "asyncio.Task[Any] | None",
+    frames: list[object],
+    sleep: Callable[[float], Awaitable[None]],
+) -> bool:
     """Like `wait_for_release`. `task` is the current task if its local variables do not count.
 
     `frames` are of ended calls, and save a search of the heap for them. This call empties the list.
@@ -53,12 +58,12 @@ async def await_release(reference: weakref.ref[Any], task: "asyncio.Task[Any] | 
     while True:
         # The garbage collector sees the variables of `task` only while it is suspended.
         asyncio.get_running_loop().call_soon(lambda: results.append(next(delays, -1)), context=contextvars.Context())
-        await asyncio.sleep(0)
+        await sleep(0)
         delay = results.pop() if results else None
         if delay is None or delay < 0:
             return delay is not None
         if delay:
-            await asyncio.sleep(delay)
+            await sleep(delay)
 
 
 def _iterate_delays(

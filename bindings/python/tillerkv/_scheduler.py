@@ -83,7 +83,7 @@ class Scheduler:
 
 
 class InlineScheduler:
-    """Does all work on the calling thread, for a process that is exiting."""
+    """Does all work on the calling thread, for a process that is exiting, or unless `can_use_scheduler`."""
 
     def call_when_finished(self, operation: "_native.Operation[Any]", callback: _Task) -> None:
         with contextlib.suppress(Error):
@@ -113,11 +113,23 @@ def is_completion_thread() -> bool:
     return scheduler is not None and scheduler.completion_thread is threading.current_thread()
 
 
+def _is_patched() -> bool:
+    return not isinstance(select.select, BuiltinFunctionType)
+
+
+def can_use_scheduler() -> bool:
+    """After gevent's patches, a scheduler's threads are greenlets, which run only on the thread that started them."""
+    return not _is_patched() or threading.get_native_id() == os.getpid()
+
+
 def wait_for(operation: "_native.Operation[_T]") -> _T:
     """Blocks the calling thread, or only the calling greenlet once gevent or eventlet has patched the library."""
     # A done callback may wait for calls, as in `close`, that only its own thread can continue.
     is_in_callback = bool(_schedulers_by_process) and is_completion_thread()
-    if (is_in_callback or not isinstance(select.select, BuiltinFunctionType)) and not operation.is_finished():
+    if not is_in_callback and not can_use_scheduler():
+        if operation.subscribe(completions := _native.CompletionQueue(), 0):
+            select.select([completions.get_descriptor()], [], [])
+    elif (is_in_callback or _is_patched()) and not operation.is_finished():
         scheduler, has_finished = get_scheduler(), threading.Event()
         scheduler.call_when_finished(operation, has_finished.set)
         while is_in_callback and not has_finished.is_set():

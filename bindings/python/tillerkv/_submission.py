@@ -14,7 +14,7 @@ from typing import Any, Generic, TypeVar, cast
 from . import _native
 from ._call_group import CallGroup, Failure, is_exiting, report_process_failures
 from ._errors import ClosedError, Error
-from ._scheduler import InlineScheduler, Scheduler, get_scheduler, is_completion_thread
+from ._scheduler import InlineScheduler, Scheduler, can_use_scheduler, get_scheduler, is_completion_thread
 
 _T = TypeVar("_T")
 
@@ -101,7 +101,8 @@ class SubmittedCall(Generic[_T]):
         self._group = group
         self._lock = threading.Lock()
         self._is_exiting = is_exiting()
-        self._scheduler: Scheduler | InlineScheduler = InlineScheduler() if self._is_exiting else get_scheduler()
+        is_inline = self._is_exiting or not can_use_scheduler()
+        self._scheduler: Scheduler | InlineScheduler = InlineScheduler() if is_inline else get_scheduler()
         self._result: _T
         self._function_error: BaseException | None = None
 

@@ -2,7 +2,7 @@
 
 Cancellation stops the wait. A commit that has been submitted continues, and is applied at most once; awaiting
 `commit` on the same transaction again returns its result. For `run`, pass a `tillerkv.RunRecord`.
-The end of `asyncio.run` cancels every task, but a `run` that is waiting for this library finishes first.
+The end of `asyncio.run` cancels every task, but a commit, or a `run` that is waiting for this library, finishes first.
 """
 
 import asyncio
@@ -16,10 +16,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from typing import Any, Self, TypeVar, cast, overload
 
 from . import _common, _native, _ownership, _pending_work
+from ._call_order import CheckQueue, Turn
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
-from ._interruption import ActiveRun, is_runner_closing
+from ._interruption import ActiveRun, is_runner_closing, report_commit_failure
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
 
@@ -34,17 +35,6 @@ _RUN_END_DELAY = 0.01
 _TASK_START_ITERATIONS = 8
 
 
-class _CheckEnd(asyncio.Future[None]):
-    """Resumes its tasks in FIFO order. A cancelled one receives its CancelledError only then."""
-
-    # True if one of the tasks was cancelled before the end of `asyncio.run`.
-    has_early_cancellation = False
-
-    def cancel(self, msg: object = None) -> bool:
-        self.has_early_cancellation = self.has_early_cancellation or not is_runner_closing()
-        return False
-
-
 class _Waiters:
     """Wakes the tasks of one event loop when their operations end."""
 
@@ -55,8 +45,7 @@ class _Waiters:
         self.callbacks: dict[int, Callable[[], None]] = {}
         # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
         self.running_calls: set[_RunCall] = set()
-        # Completes when the newest commit that checks its holders, and each earlier one, has started.
-        self.check_end: _CheckEnd | None = None
+        self.checks = CheckQueue()
         self._has_timer = False
         # The reader must not keep the context of the current task, whose variables may hold a transaction.
         contextvars.Context().run(loop.add_reader, self.queue.get_descriptor(), self.wake_tasks)
@@ -104,10 +93,8 @@ def _get_waiters(loop: asyncio.AbstractEventLoop) -> _Waiters:
     return waiters
 
 
-async def _wait_for(
-    operation: "_native.Operation[_T]", call: "_RunCall | None" = None, keeps_order: bool = False
-) -> _T:
-    """`call` is the run that `operation` belongs to.
+async def _wait_for(operation: "_native.Operation[_T]", call: "_Call | None" = None, keeps_order: bool = False) -> _T:
+    """`call` is the run or commit that `operation` belongs to.
 
     With `keeps_order`, returns only after the tasks whose operations ended earlier have resumed.
     """
@@ -135,11 +122,6 @@ async def _wait_for(
     return operation.wait()
 
 
-def _wait_for_check(check_end: _CheckEnd | None) -> Awaitable[None]:
-    """Takes at least one iteration, because the tasks of a check that has just ended have yet to resume."""
-    return check_end if check_end and not check_end.done() else asyncio.sleep(0)
-
-
 async def _start_created_tasks() -> None:
     """Lets a task that has just been created start its `run` or `commit`."""
     waiters = _get_waiters(asyncio.get_running_loop())
@@ -147,12 +129,28 @@ async def _start_created_tasks() -> None:
         for _ in range(_TASK_START_ITERATIONS):
             await asyncio.sleep(0)
     except asyncio.CancelledError:
-        await _wait_for_check(waiters.check_end)
+        await waiters.checks.wait_for_checks()
         raise
-    await _wait_for_check(waiters.check_end)
+    await waiters.checks.wait_for_checks()
 
 
-class _RunCall:
+class _Call:
+    """A `run` or a commit, which the end of `asyncio.run` lets finish."""
+
+    __slots__ = ("has_deferred_cancellation",)
+
+    def __init__(self) -> None:
+        self.has_deferred_cancellation = False
+
+    def defer_cancellation(self) -> bool:
+        """Returns True if the call continues after the current cancellation, and raises it when it has ended."""
+        if not is_runner_closing():
+            return False
+        self.has_deferred_cancellation = True
+        return True
+
+
+class _RunCall(_Call):
     """A `run`. If it ends inside a `with` block, as at its timeout, the block is cancelled."""
 
     __slots__ = (
@@ -163,7 +161,6 @@ class _RunCall:
         "_has_cancelled_task",
         "_cancel_count",
         "_was_cancelled_before",
-        "has_deferred_cancellation",
     )
 
     def __init__(self, attempt: _native.Transaction) -> None:
@@ -173,11 +170,7 @@ class _RunCall:
         self._has_cancelled_task = self._was_cancelled_before = self.has_deferred_cancellation = False
 
     def defer_cancellation(self) -> bool:
-        """Returns True if the run continues after the current cancellation, and raises it when it has ended."""
-        if self._has_cancelled_task or not is_runner_closing():
-            return False
-        self.has_deferred_cancellation = True
-        return True
+        return not self._has_cancelled_task and super().defer_cancellation()
 
     def get_run_end(self) -> "_native.Operation[None]":
         if self._run_end is None:
@@ -224,35 +217,26 @@ class _CallOrder:
 
     async def defer_call(self, check: Awaitable[None] | None = None) -> None:
         """Waits for `check`, and then for those of earlier calls. Tasks resume in FIFO order, also if cancelled."""
-        waiters = _get_waiters(asyncio.get_running_loop())
-        earlier_end, own_end = waiters.check_end, None
-        self.deferred_call_count += 1
-        try:
-            if check is not None:
-                own_end = waiters.check_end = _CheckEnd()
-                try:
-                    await check
-                except asyncio.CancelledError:
-                    await _wait_for_check(earlier_end)
-                    raise
-            await _wait_for_check(earlier_end)
-        finally:
-            self.deferred_call_count -= 1
-            if own_end:
-                own_end.set_result(None)
-                if waiters.check_end is own_end:
-                    waiters.check_end = None
+        checks = _get_waiters(asyncio.get_running_loop()).checks
+        await self._count_wait(checks.wait_for_checks() if check is None else checks.run_check(check))
 
     async def defer_run(self) -> bool:
         """Returns True if the end of `asyncio.run` has cancelled the wait. Raises any other cancellation."""
-        check_end = _get_waiters(asyncio.get_running_loop()).check_end
+        wait = _get_waiters(asyncio.get_running_loop()).checks.wait_for_checks()
         try:
-            await self.defer_call()
+            await self._count_wait(wait)
         except asyncio.CancelledError:
-            if not is_runner_closing() or (check_end and check_end.has_early_cancellation):
+            if not is_runner_closing() or (isinstance(wait, Turn) and wait.has_early_cancellation):
                 raise
             return True
         return False
+
+    async def _count_wait(self, wait: Awaitable[None]) -> None:
+        self.deferred_call_count += 1
+        try:
+            await wait
+        finally:
+            self.deferred_call_count -= 1
 
 
 class Watch(_common.WatchBase):
@@ -363,7 +347,7 @@ class Transaction(_Reader, _common.TransactionBase):
     ) -> None:
         if self._first_id is None:
             self._first_id = client_id, sequence
-            self._holders = self._scope.close_at_commit(self)
+            self._holders = self._take_scope().close_at_commit(self)
             _pending_work.check_thread_timers(self)
 
     @_common.call_before_coroutine(_record_commit_call)
@@ -375,14 +359,35 @@ class Transaction(_Reader, _common.TransactionBase):
         self._was_commit_called = True
         self._has_ended |= self._run_call is None
         self._check_reads()
+        call, holders, self._holders = _Call(), self._holders, []
+        check = self._scope.check_holders(self, holders, call.defer_cancellation) if holders else None
+        return await self._commit_after_check(check, call, skipped_id, client_id, sequence, timeout)
+
+    async def _commit_after_check(
+        self,
+        check: Awaitable[None] | None,
+        call: _Call,
+        skipped_id: _CallerId | None,
+        client_id: bytes | None = None,
+        sequence: int | None = None,
+        timeout: float | None = None,
+    ) -> int:
         try:
             # Also lets a task that has just been created start its read.
-            await self._call_order.defer_call(self._scope.check_holders(self, self._holders) if self._holders else None)
-            self._holders = []
+            await self._call_order.defer_call(check)
         except asyncio.CancelledError:
-            self._start_commits(skipped_id, client_id, sequence, timeout)
-            raise
-        return await _wait_for(self._start_commits(skipped_id, client_id, sequence, timeout))
+            if not call.defer_cancellation():
+                self._start_commits(skipped_id, client_id, sequence, timeout)
+                raise
+        try:
+            version = await _wait_for(self._start_commits(skipped_id, client_id, sequence, timeout), call)
+        except Exception as error:
+            if not call.has_deferred_cancellation:
+                raise
+            report_commit_failure(error)
+        if call.has_deferred_cancellation:
+            raise asyncio.CancelledError
+        return version
 
     def _start_commits(
         self, skipped_id: _CallerId | None, client_id: bytes | None, sequence: int | None, timeout: float | None
@@ -396,14 +401,33 @@ class Transaction(_Reader, _common.TransactionBase):
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        work = self._scope.close(lists_work=exception_type is None)
+        work = self._take_scope().close(lists_work=exception_type is None)
         if exception_type is not None or self._was_commit_called:
             return
         self._has_ended = True
         self._check_reads()
-        if not await _pending_work.await_release(weakref.ref(self), work, asyncio.current_task()):
-            self._transaction.invalidate(_common.PENDING_WORK_REASON)
-        await self.commit()
+        call = _Call()
+        await self._commit_after_check(self._check_block(work, call), call, self._first_id)
+
+    async def _check_block(self, work: list[Any], call: _Call) -> None:
+        is_released, task = False, asyncio.current_task()
+        try:
+            is_released = await _pending_work.await_release(weakref.ref(self), work, task, call.defer_cancellation)
+        finally:
+            if not is_released:
+                self._transaction.invalidate(_common.PENDING_WORK_REASON)
+
+    def _start_call(self) -> _native.Transaction:
+        if self._run_call is None and not self._has_ended:
+            self._scope.get_own_scope(self)
+        return super()._start_call()
+
+    def _take_scope(self) -> _pending_work.WorkScope:
+        """Makes the current task the one whose work is checked. That of other tasks may be waiting for it."""
+        if (scope := self._scope.get_own_scope(self)) is not self._scope:
+            self._scope.close(lists_work=False)
+            self._scope = scope
+        return scope
 
     def _check_reads(self) -> None:
         if self._pending_read_count > 0:
@@ -568,7 +592,9 @@ class _TransactionSource(_common.SourceBase):
         del transaction
         work = scope.close(lists_work=reference() is not None)
         _common.check_function_result(result)
-        if reference() is not None and not await _pending_work.await_release(reference, work, None):
+        if reference() is not None and not await _pending_work.await_release(
+            reference, work, None, call.defer_cancellation
+        ):
             _common.refuse_reachable_attempt(attempt, result)
         return cast(_T, result)
 
@@ -609,12 +635,16 @@ class Stream(_ownership.StreamBase[_T]):
         return self
 
     async def __anext__(self) -> _T:
-        while not self._is_closed:
-            if (element := self._take_element()) is not None:
-                return element
-            with self._start_read() as read:
-                if not self._finish_read(read, await _wait_for(read.operation)) and not self._buffer.elements:
-                    break
+        try:
+            while not self._is_closed:
+                if (element := self._take_element()) is not None:
+                    return element
+                with self._start_read() as read:
+                    if not self._finish_read(read, await _wait_for(read.operation)) and not self._buffer.elements:
+                        break
+        except BaseException:
+            del self  # A stored exception must not keep the stream open.
+            raise
         raise StopAsyncIteration
 
 

@@ -1,0 +1,19 @@
+# Timeouts and expiries used the attempts of healthy messages
+
+Found by models acting as testers, and by one that read the code (all model-labelled). 0.3.0 has every case.
+
+- **Symptom.** With `max_attempts=1`, a message became a dead letter although its handler had not failed. The triggers were a neighbor that blocked the event loop,
+  an outage during a read in a cached session, a consumer that stopped before the handler, a `KeyboardInterrupt`, and a `close` in a signal handler.
+- **Cause.** A timeout, a cancellation or the expiry of a single claim counted as the handler's failure. None of them identifies its cause.
+- **Fix.** Every first claim is provisional, as only those of a batch were. If it times out or expires, the attempt is repeated alone, and only that one counts.
+  This replaces the special case for cached sessions. Python releases the claim unused at a `KeyboardInterrupt`, and at a `close` on the handler's thread. The rows keep their format.
+- **Test.** `tests/python/test_queue_batches.py`, and `test_first_timeout_of_a_handler_uses_no_attempt` in all languages.
+- **Cost.** A handler that always hangs or crashes is called twice for each attempt. After a batch, each such message occupies its consumer for a timeout of its own.
+  An earlier review rejected the fix for that reason, but a dead letter needs an operator, and a delay does not. Throughput was not measured.
+
+## What has no fix
+
+Two consecutive claims that both end before the handler still use one attempt (`test_two_consumers_that_stop_before_the_handler_use_no_attempt`, expected to fail).
+Take the last commit that a consumer makes before it calls a handler. A consumer that dies just after that commit, and a handler that ends the process at its first
+instruction, leave the same rows. A further commit before the handler only moves that point. So a rule that ever removes a message which crashes its consumers also removes a healthy one
+after some number of such deaths. That number was one for each attempt, and is now two in a row.
