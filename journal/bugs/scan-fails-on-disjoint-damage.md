@@ -12,8 +12,7 @@ precedes the damage.
 **Test.** `PersistentFaultTest.ReturnsRowsBeforeDamage`, which fails at 7d41fee.
 
 **Limit.** A scan needs every sorted run, so it cannot pass the key range of a damaged block, even where a Bloom filter lets a point read avoid that block. It still
-fails where those ranges overlap on all replicas.
-`RowStoreTest.ExpectedFailureScansRowBetweenOverlappingDamagedBlocks` shows this limit.
+failed where those ranges overlapped on all replicas, until [tables got a parity of their keys](overlapping-damage-never-repaired.md).
 
 **Failed attempt.** A scan that failed before its first row read its first key as a point read. That test's scan then succeeded, because it begins at a stored key.
 A scan that resumed after the preceding row still failed on both replicas, so the change was undone. A filter can rule out one key, but not all keys between

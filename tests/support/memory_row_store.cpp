@@ -260,6 +260,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     const std::lock_guard lock(mutex_);
     if (durable_state_.damaged_ranges.empty()) return make_error(ErrorCode::corruption, "no range is damaged");
     durable_state_.erased_ranges.clear();
+    if (durable_state_.block_range) return FileDamage{"rows", {*durable_state_.block_range}};
     return FileDamage{"rows", durable_state_.damaged_ranges};
   }
 
@@ -267,6 +268,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
     const std::lock_guard lock(mutex_);
     for (const KeyRange& range : damage.ranges) {
+      if (range == durable_state_.block_range) durable_state_.damaged_ranges = {range};
       if (std::erase(durable_state_.damaged_ranges, range) == 0) continue;
       if (std::ranges::count(durable_state_.erased_ranges, range) > 0) continue;
       for (auto* rows : {&state_.rows, &durable_state_.rows}) {

@@ -23,6 +23,7 @@ struct MemoryRowState {
   // newest version of each, unless an unconditional clear has deleted the key since locate_damage.
   std::vector<KeyRange> damaged_ranges;
   std::vector<KeyRange> erased_ranges;  // Of those clears.
+  std::optional<KeyRange> block_range;  // If set, locate_damage returns it. It covers damaged_ranges.
   Version intact_changes_version = 0;   // read_changes fails with `corruption` for a lower base_version.
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;

@@ -15,6 +15,7 @@
 #include "table/rows/cache/cache_preloader.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/rocksdb/block_cache.h"
+#include "table/rows/rocksdb/damage_scanner.h"
 #include "table/rows/rocksdb/damaged_blocks.h"
 #include "table/rows/rocksdb/row_database.h"
 #include "table/rows/rocksdb/saved_records.h"
@@ -317,6 +318,9 @@ class RocksRowStore final : public RowStore {
     if (!tables_result) {
       if (tables_result.error().code != ErrorCode::corruption) return tables_result;
       damage_detector_.record_read_damage(request, tables_result.error());
+      if (!has_progress(reply) && request.keys().empty() && scan_damaged_range(request, version, reply, is_bulk)) {
+        return {};
+      }
     } else if (!is_failed_read_call(result.error().message)) {
       LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, result.error().message);
       RETURN_IF_ERROR(raise_gc_watermark(flushed_version));
@@ -324,6 +328,25 @@ class RocksRowStore final : public RowStore {
     }
     // Another replica may be able to read the remaining rows, but not these.
     return has_progress(reply) ? Result<void>() : result;
+  }
+
+  // Replaces the result of the first unfinished range of `reply`, which has no row. Returns false if that fails too.
+  bool scan_damaged_range(const proto::ReadRequest& request, Version version, proto::ReadReply& reply, bool is_bulk) {
+    auto& results = *reply.mutable_ranges();
+    const auto unfinished = std::ranges::find_if(results, &proto::RangeReply::has_resume_key);
+    const std::shared_ptr<const ReadView> view = get_view();
+    if (unfinished == results.end() || !check_retention(version)) return false;
+    const proto::RangeRequest& range = request.ranges(static_cast<int>(unfinished - results.begin()));
+    const Scan scan{range.begin(), std::min<std::string_view>(range.end(), kRowKeyLimit), range.is_reverse(), version};
+    const ScopedBlockCacheBypass bypass(is_bulk);
+    const auto read_value = [&](std::string_view key, std::string& values) {
+      RowSegment segment;
+      return database_.append_value(*view, HashedKey(key), version, segment, values, /*uses_cache=*/!is_bulk);
+    };
+    Result<proto::RangeReply> rows =
+        damage_scanner_.scan_rows(database_.get_tables(), *view, scan, range.limit(), read_value);
+    if (rows) *unfinished = std::move(*rows);
+    return rows.has_value();
   }
 
   // Reads the rows of `request` from the tables of the newest state, also where a buffer or a cache hides those.
@@ -844,6 +867,7 @@ class RocksRowStore final : public RowStore {
   RowsDirectory& directory_ = database_.get_directory();
   DiskBudget& budget_ = database_.get_budget();
   DamageDetector& damage_detector_ = database_.get_damage_detector();
+  DamageScanner damage_scanner_;
   RowPurger purger_{database_};
   // These three are used only by the background thread.
   std::optional<CachePreloader> preloader_;

@@ -89,7 +89,7 @@ struct ShardState {
   Guarded<std::optional<Error>> store_error;
   Guarded<RowStoreStatistics> statistics;
   Guarded<std::shared_ptr<const ShardMeasurements>> shard_measurements;
-  Guarded<std::vector<KeyRange>> damaged_ranges;  // Of the repair in progress.
+  Guarded<std::vector<KeyRange>> damaged_ranges;  // Those that a repair may erase without further probes.
   Guarded<proto::ScrubCounts> scrub_counts;       // Only the apply loop sets it.
   VersionRetention retention;
   LoadSampler load_sampler;

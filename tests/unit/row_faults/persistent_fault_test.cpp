@@ -189,6 +189,11 @@ TEST_F(PersistentFaultTest, ReturnsRowsBeforeDamage) {
     EXPECT_EQ(reply.ranges(0).resume_key(), is_reverse ? "large/152" : get_successor_key("large/149"));
     EXPECT_TRUE(store_->get_damage());
     (is_reverse ? range.end : range.begin) = reply.ranges(0).resume_key();
+    // The next reply reaches the damaged row itself.
+    ASSERT_TRUE(scan_large_rows(1, reply, range, is_reverse));
+    EXPECT_EQ(reply.ranges(0).row_count(), is_reverse ? 1 : 0);
+    EXPECT_EQ(reply.ranges(0).resume_key(), is_reverse ? get_successor_key("large/150") : "large/150");
+    (is_reverse ? range.end : range.begin) = reply.ranges(0).resume_key();
     EXPECT_EQ(get_code(scan_large_rows(1, reply, range, is_reverse)), ErrorCode::corruption);
   }
 

@@ -213,8 +213,8 @@ TEST_F(DamagedTableTest, KeepsHistoryBesideDamagedTable) {
   EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
 }
 
-// Known issue: any key between the neighbors of a damaged block may be a lost row. Each iteration is one replica.
-TEST_F(RowStoreTest, ExpectedFailureScansRowBetweenOverlappingDamagedBlocks) {
+// Each iteration is one replica.
+TEST_F(RowStoreTest, ScansRowBetweenOverlappingDamagedBlocks) {
   bool has_point_read_succeeded = false;
   bool has_scan_succeeded = false;
   for (const char damaged_key : {'c', 'd'}) {
@@ -245,7 +245,7 @@ TEST_F(RowStoreTest, ExpectedFailureScansRowBetweenOverlappingDamagedBlocks) {
     has_scan_succeeded |= store_->read_rows(scan_request, version, reply).has_value();
   }
   EXPECT_TRUE(has_point_read_succeeded);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
+  EXPECT_TRUE(has_scan_succeeded);
 }
 
 // Adds two tables of level 0. The parameter is the index of the damaged one.

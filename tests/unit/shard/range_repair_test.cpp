@@ -126,6 +126,58 @@ TEST_F(RangeRepairTest, RepairsOverlappingDamageOfAllReplicas) {
   expect_intact_replicas();
 }
 
+// The parameter is the seed. The damaged blocks of all replicas span the same keys, and hold different rows.
+class OverlappingBlockTest : public RangeRepairTest {
+ protected:
+  OverlappingBlockTest() : RangeRepairTest(get_test_options(), GetParam()) {
+    for (const char name : {'a', 'b', 'c'}) cluster.get_server(name).disk.block_range = {"k100", "k110"};
+  }
+};
+
+TEST_P(OverlappingBlockTest, RepairsReplicasInTurn) {
+  get_damage('a') = {{"k101", "k103"}};
+  get_damage('b') = {{"k102", "k104"}};
+  get_damage('c') = {{"k101", "k102"}, {"k104", "k105"}};
+  for (const char name : {'a', 'b', 'c'}) cluster.read_direct(name, request_keys({"k101", "k102"}));
+  cluster.run_commits(20s);
+  for (const char name : {'a', 'b', 'c'}) EXPECT_THAT(get_damage(name), testing::IsEmpty()) << name;
+  expect_intact_replicas();
+}
+
+TEST_P(OverlappingBlockTest, KeepsLastCopyOfEachRow) {
+  get_damage('a') = {{"k102", "k104"}};
+  get_damage('b') = {{"k101", "k102"}, {"k103", "k104"}};
+  get_damage('c') = {{"k101", "k103"}};
+  for (const char name : {'a', 'b', 'c'}) cluster.read_direct(name, request_keys({"k101", "k102"}));
+  cluster.run_commits(20s);
+  for (const std::string key : {"k101", "k102", "k103"}) {
+    EXPECT_FALSE(cluster.read_routed(request_keys({key})).has_error()) << key;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingBlockTest, testing::Range(1, 5));
+
+TEST_F(RangeRepairTest, KeepsDamagedRowsUntilOnlyOtherCopyIsDurable) {
+  cluster.stop_server('c');
+  restart_server('b', [](MemoryRowState& disk) { disk = {}; });
+  cluster.get_server('b').inject_error = [](RowStoreOperation operation) -> Result<void> {
+    if (operation != RowStoreOperation::flush) return {};
+    return make_error(ErrorCode::out_of_space, "injected");
+  };
+  cluster.run_commits(3s);
+  ASSERT_EQ(cluster.scan_server('b'), kRowCount);
+  get_damage('a') = {{"k100", "k101"}};
+  cluster.get_server('a').disk.block_range = {"k100", "k110"};
+  cluster.read_direct('a', request_keys({"k100"}));
+  cluster.run_commits(3s);
+  EXPECT_EQ(get_damage('a').size(), 1);
+  EXPECT_EQ(get_status('a').copied_bytes(), 0);
+  cluster.get_server('b').inject_error = nullptr;
+  cluster.start_server('c');
+  cluster.run_commits(5s);
+  expect_intact_replicas();
+}
+
 TEST_F(RangeRepairTest, KeepsDamagedRowsThatNoOtherReplicaHolds) {
   for (const char name : {'a', 'b', 'c'}) get_damage(name) = {{"k100", "k103"}};
   for (const char name : {'a', 'b', 'c'}) {

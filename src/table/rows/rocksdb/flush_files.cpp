@@ -71,6 +71,7 @@ rocksdb::Options make_versions_options(rocksdb::Options options) {
   table.block_size = std::size_t{16} << 10;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.comparator = &comparator;
+  options.table_properties_collector_factories.clear();
   return options;
 }
 

@@ -36,7 +36,20 @@ Result<void> exclude_ranges(const std::vector<KeyRange>& damaged_ranges, const p
     if (range.end > request.begin() && range.begin < reply.end()) reply.set_end(range.begin);
   }
   if (request.begin() < reply.end()) return {};
-  return make_error(ErrorCode::corruption, "the replica has found damage at {}", quote_key(request.begin()));
+  return make_error(ErrorCode::corruption, "the replica is repairing damage at {}", quote_key(request.begin()));
+}
+
+// Ends `reply` before the first keys that a restart, or a return to the erased rows, would leave missing.
+Result<void> exclude_unflushed_copies(const ShardView& view, bool may_restore_erased_rows,
+                                      const proto::CopyRequest& request, proto::CopyReply& reply) {
+  const ShardPosition durable = decode_position(view.store->get_durable_metadata()).value_or(ShardPosition{});
+  for (const AvailableRanges::Entry& part : view.layout.available.list_parts({request.begin(), reply.end()})) {
+    if (!may_restore_erased_rows && part.availability.copy_sequence <= durable.copy_sequence) continue;
+    reply.set_end(part.begin);
+    break;
+  }
+  if (request.begin() < reply.end()) return {};
+  return make_error(ErrorCode::wrong_shard, "the replica's copy of {} is not durable", quote_key(request.begin()));
 }
 
 }  // namespace
@@ -157,7 +170,10 @@ Result<proto::CopyReply> CopySource::execute_request(const proto::CopyRequest& r
   if (reply.version() != request.version()) {
     return make_error(ErrorCode::unavailable, "the replica lacks the versions below {}", reply.version());
   }
-  if (request.needs_intact_files()) RETURN_IF_ERROR(exclude_ranges(state_.damaged_ranges.get_value(), request, reply));
+  if (request.needs_intact_files()) {
+    RETURN_IF_ERROR(exclude_ranges(state_.damaged_ranges.get_value(), request, reply));
+    RETURN_IF_ERROR(exclude_unflushed_copies(*view, state_.erased_index != 0, request, reply));
+  }
   if (const Result<void> result = read_range(*view->store, request, reply); !result) {
     if (result.error().code == ErrorCode::io_error)
       handlers_.handle_store_error(view->store_generation, result.error());

@@ -51,8 +51,6 @@ void DamageRepairer::handle_location(Result<FileDamage>& damage) {
     phase_ = Phase::unconfined;
     return;
   }
-  // This precedes the probes, so of several replicas with the same damage, the last one keeps its rows.
-  state_.damaged_ranges.set_value(damage->ranges);
   damage_ = std::move(*damage);
   phase_ = Phase::probing;
   start_probing();
@@ -61,6 +59,9 @@ void DamageRepairer::handle_location(Result<FileDamage>& damage) {
 void DamageRepairer::start_probing() {
   const ShardViewPtr view = state_.view.get_value();
   if (phase_ == Phase::lacks_source && view->store && !view->store->get_damage()) return finish_repair();
+  // No probe of another replica can rely on these rows from now on, so no two replicas erase them relying on each
+  // other.
+  state_.damaged_ranges.set_value(damage_.ranges);
   unprobed_ranges_.clear();
   for (const KeyRange& range : damage_.ranges) {
     AvailableRanges assigned;
@@ -88,7 +89,9 @@ void DamageRepairer::probe_sources(std::vector<std::string> sources, const Error
     if (std::exchange(phase_, Phase::lacks_source) != Phase::lacks_source) {
       LOG_WARNING("no other replica can replace the damaged rows of {}: {}", quote_range(range), last_error.message);
     }
-    return probe_timer_->start(kProbeRetryDelay);
+    // Another replica may need the readable rows for its repair. The jitter separates the probes of the two.
+    state_.damaged_ranges.set_value({});
+    return probe_timer_->start(kProbeRetryDelay / 2 + loop_.draw_jitter(kProbeRetryDelay));
   }
   const std::string name = sources.front();
   sources.erase(sources.begin());

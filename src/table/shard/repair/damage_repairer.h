@@ -2,8 +2,8 @@
 // block in four steps.
 //
 // 1. It scans the file for the readable keys on both sides of the block.
-// 2. It checks that other replicas can read all rows between them from their files, and have found no damage there.
-//    Until then it changes nothing, and `status` shows `corruption`.
+// 2. It checks that other replicas together can read all rows between them from durable files, and are not about to
+//    erase them. Until then it changes nothing, and `status` shows `corruption`.
 // 3. It stops serving that range at every version, and flushes a range tombstone over it. No row of the block is
 //    visible any more, in the newest files, in the history or after a replay of the flushes. Only then it overwrites
 //    the block with an empty one, which therefore changes no readable row, and reopens its store.

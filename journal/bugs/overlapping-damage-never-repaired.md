@@ -1,0 +1,37 @@
+# Damaged blocks with different rows were never repaired if their keys interleaved
+
+**Found by** a model acting as tester, on real processes (model-labelled).
+
+**How it showed.** Three flushes wrote interleaved rows, and each replica had one inverted byte in another of those files. Every row had two intact copies, and point reads
+found them all. Scans, `scrub` and `backup` failed for good.
+
+**Causes.**
+
+1. A scan needs every sorted run, and nothing could tell which keys a damaged block had held.
+2. A replica that had located its damage refused that whole range to the probes of the others, so that no two erased it relying on each other. With three such replicas, none could start.
+
+**Fix.**
+
+1. Each new table has an XOR parity over its prefix-compressed keys, and their checksum, in a table property (`key_parity.h`). It is folded to the smallest power of two that covers three
+   consecutive blocks, at most 8 KiB. When a scan fails before its first row, `DamageScanner` recovers the lost keys, merges them with the keys of all other runs, and reads each singly.
+   The reply ends before the first key that it cannot read, and the reader continues at another replica, as after any partial reply. No message changed.
+2. A replica withholds the range only from the start of its own probe until that fails or the range is erased. Of two replicas, the one that probes later is always refused by the other.
+
+**Rejected.**
+
+| Idea | Why |
+| --- | --- |
+| Unite the readable keys of all replicas | A row in the damaged blocks of all would be omitted silently |
+| The same, if the damaged files cover disjoint versions | Replicas flush at different versions, and a copy gives a row the version of the copy |
+| Parse the damaged block, and check its keys against the Bloom filter | Accepts a wrong key with a probability near 1 in 10,000, and needs the block's bytes |
+| Parity over whole blocks | Needs a second pass over each file, and a file of its own |
+
+**Tests.** `RowStoreTest.ScansRowBetweenOverlappingDamagedBlocks`, `DamageScannerTest.*` (a model comparison in both directions, and a row that is lost everywhere), `OverlappingBlockTest.*`.
+
+**Cost.** Up to 8 KiB for each table, on disk and in memory while it is open; 512 bytes for sequential keys with values of 100 bytes. Damage there counts as damage to the table's metadata.
+The CPU time in flushes and compactions was not measured. The first scan that meets a damaged block reads its whole table.
+
+**Limits.** A replica whose keys are not recoverable serves no scan in the range of its damaged block, so the others must hold those rows.
+A table of an earlier release has no parity until it is compacted, and the parity does not cover distant blocks of one table
+(`DamageScannerTest.ExpectedFailureScansRowsBetweenDamagedBlocksBeyondKeyParity`). For such tables no safe fix exists: the disks are the same whether or not one more row was in all
+three damaged blocks. A version that needs the history is not served this way either, so a backup that began before the last flush must be repeated.

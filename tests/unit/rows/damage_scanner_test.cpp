@@ -1,0 +1,153 @@
+// Replicas whose damaged blocks span the same keys can together scan every row that one of them holds.
+#include <gtest/gtest-spi.h>
+#include <rocksdb/env.h>
+
+#include <fstream>
+#include <map>
+#include <random>
+
+#include "table/rows/rocksdb/rocks_errors.h"
+#include "tests/unit/rows/row_store_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kKeyCount = 1800;
+constexpr int kReplicaCount = 3;
+
+// The parameter is the seed.
+class DamageScannerTest : public RowStoreTest, public testing::WithParamInterface<int> {
+ protected:
+  static std::string format_key(int index) { return fmt::format("player/{:05}", index); }
+  static std::string format_value(int index) { return fmt::format("row-{:05}-{:80}", index, ""); }
+
+  void write_mutation(MutationType type, const std::string& key, const std::string& operand = "") {
+    write_version(++version_, pack_mutations({{type, key, operand}}));
+    if (type == MutationType::clear_range) {
+      expected_rows_.erase(expected_rows_.lower_bound(key), expected_rows_.lower_bound(operand));
+    } else if (type == MutationType::clear) {
+      expected_rows_.erase(key);
+    } else {
+      expected_rows_[key] = type == MutationType::set ? operand : apply_add(expected_rows_[key], operand);
+    }
+  }
+
+  // Each table has an interleaved third of the keys. It also changes some of the earlier table's, whose blocks thus
+  // hold rows that no replica returns. The last writes stay in the buffer.
+  void write_replica(int replica_index, int seed) {
+    options_.directory = fmt::format("{}/{}", directory_, replica_index);
+    reopen_store();
+    version_ = 0;
+    expected_rows_.clear();
+    std::mt19937 random(seed);
+    for (int table_index = 0; table_index < kReplicaCount; ++table_index) {
+      for (int index = table_index; index < kKeyCount; index += kReplicaCount) {
+        write_mutation(MutationType::set, format_key(index), format_value(index));
+        if (random() % 8 == 0) write_mutation(MutationType::add, format_key(index) + "+", encode_number(index));
+        if (table_index == 0 || random() % 4 != 0 || index / 30 == kDamagedIndex / 30) continue;
+        write_mutation(random() % 2 == 0 ? MutationType::clear : MutationType::set, format_key(index - 1), "new");
+      }
+      require_success(store_->flush_writes());
+    }
+    store_.reset();
+  }
+
+  // Overwrites `byte_count` bytes from the value of row `index` on.
+  void damage_row(int index, std::size_t byte_count) const {
+    for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory + "/newest")) {
+      if (entry.path().extension() != ".sst") continue;
+      std::string content;
+      require_success(convert_status(rocksdb::ReadFileToString(rocksdb::Env::Default(), entry.path(), &content)));
+      const std::size_t offset = content.find(format_value(index));
+      if (offset == std::string::npos) continue;
+      std::fstream(entry.path()).seekp(static_cast<std::streamoff>(offset)) << std::string(byte_count, 'x');
+      return;
+    }
+    FAIL() << "no table has row " << index;
+  }
+
+  void open_replica() {
+    reopen_store();
+    write_mutation(MutationType::clear_range, format_key(kDamagedIndex + 40), format_key(kDamagedIndex + 45));
+    write_mutation(MutationType::set, format_key(kDamagedIndex + 42), "buffered");
+    replicas_.push_back(std::move(store_));
+  }
+
+  // Follows the resume keys of the first replica that replies. Returns nullopt if none does.
+  std::optional<Rows> scan_replicas(bool is_reverse, bool is_bulk, std::uint32_t limit) {
+    proto::ReadRequest request;
+    proto::RangeRequest& remaining = *request.add_ranges();
+    remaining.set_end("z");
+    remaining.set_is_reverse(is_reverse);
+    remaining.set_limit(limit);
+    for (Rows rows;;) {
+      proto::ReadReply reply;
+      const auto read_rows = [&](const std::unique_ptr<RowStore>& store) {
+        return (is_bulk ? store->read_bulk_rows(request, version_, reply) : store->read_rows(request, version_, reply))
+            .has_value();
+      };
+      if (std::ranges::none_of(replicas_, read_rows)) return std::nullopt;
+      const proto::RangeReply& part = reply.ranges(0);
+      for (ByteReader reader(part.rows()); !reader.is_at_end();) {
+        const std::string_view key = reader.read_string();
+        rows.emplace_back(key, reader.read_string());
+      }
+      const bool is_at_limit = limit != 0 && part.row_count() == limit;
+      CHECK(limit == 0 || part.row_count() <= limit);
+      if (!is_at_limit && !part.has_resume_key()) {
+        if (is_reverse) std::ranges::reverse(rows);
+        return rows;
+      }
+      std::string bound = part.resume_key();
+      if (is_at_limit) bound = is_reverse ? rows.back().first : get_successor_key(rows.back().first);
+      CHECK(is_reverse ? bound < remaining.end() : bound > remaining.begin());
+      is_reverse ? remaining.set_end(bound) : remaining.set_begin(bound);
+    }
+  }
+
+  static constexpr int kDamagedIndex = 900;
+
+  Version version_ = 0;
+  std::map<std::string, std::string> expected_rows_;
+  std::vector<std::unique_ptr<RowStore>> replicas_;
+};
+
+TEST_P(DamageScannerTest, ScansAllRowsAlthoughDamagedBlocksOfAllReplicasOverlap) {
+  for (int index = 0; index < kReplicaCount; ++index) {
+    write_replica(index, GetParam());
+    ASSERT_NO_FATAL_FAILURE(damage_row(kDamagedIndex + index, GetParam() % 2 == 0 ? 1 : 4096));
+    open_replica();
+  }
+  const Rows expected_rows(expected_rows_.begin(), expected_rows_.end());
+  for (const bool is_reverse : {false, true}) {
+    EXPECT_EQ(scan_replicas(is_reverse, /*is_bulk=*/true, /*limit=*/0), expected_rows);
+    EXPECT_EQ(scan_replicas(is_reverse, /*is_bulk=*/false, /*limit=*/2), expected_rows);
+  }
+  EXPECT_TRUE(replicas_.front()->get_damage());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DamageScannerTest, testing::Range(0, 4));
+
+TEST_F(DamageScannerTest, NeverOmitsRowOfBlockThatAllReplicasHaveLost) {
+  write_replica(0, /*seed=*/0);
+  ASSERT_NO_FATAL_FAILURE(damage_row(kDamagedIndex, 1));
+  open_replica();
+  for (const bool is_reverse : {false, true}) EXPECT_FALSE(scan_replicas(is_reverse, /*is_bulk=*/false, /*limit=*/0));
+}
+
+// Known issue: the parity of a table covers only about three consecutive blocks.
+TEST_F(DamageScannerTest, ExpectedFailureScansRowsBetweenDamagedBlocksBeyondKeyParity) {
+  for (int index = 0; index < kReplicaCount; ++index) {
+    write_replica(index, /*seed=*/0);
+    ASSERT_NO_FATAL_FAILURE(damage_row(kDamagedIndex + index, 1));
+    ASSERT_NO_FATAL_FAILURE(damage_row(index, 1));
+    open_replica();
+  }
+  const bool has_scan_succeeded = scan_replicas(/*is_reverse=*/false, /*is_bulk=*/true, /*limit=*/0).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
+}
+
+}  // namespace
+}  // namespace tillerkv
