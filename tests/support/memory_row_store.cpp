@@ -352,10 +352,11 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
       if (auto& credit = durable_state_.space_credit) *credit -= std::min(*credit, entry.mutations.size());
       if (!entry.mutations.empty()) CHECK_LE(state_.gc_watermark, entry.version);
       CHECK(visit_mutations(entry.mutations, [&](const Mutation& mutation) {
-        apply_mutation(mutation, entry.version);
         if (entry.has_unconditional_clears && mutation.type == MutationType::clear_range) {
           unflushed_erased_ranges_.push_back({std::string(mutation.key), std::string(mutation.operand)});
+          undo_writes(unflushed_erased_ranges_.back(), entry.version);
         }
+        apply_mutation(mutation, entry.version);
       }));
     }
     state_.metadata = metadata;
@@ -409,6 +410,15 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     versions[version] = std::move(value);
     dirty_keys_.insert(key);
     collectable_keys_.emplace(version, key);
+  }
+
+  // Removes the versions above `version`.
+  void undo_writes(const KeyRange& range, Version version) {
+    for (auto row = state_.rows.lower_bound(range.begin); row != state_.rows.end() && row->first < range.end;) {
+      dirty_keys_.insert(row->first);
+      row->second.erase(row->second.upper_bound(version), row->second.end());
+      row = row->second.empty() ? state_.rows.erase(row) : std::next(row);
+    }
   }
 
   void apply_mutation(const Mutation& mutation, Version version) {

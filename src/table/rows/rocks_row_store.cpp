@@ -97,7 +97,12 @@ class RocksRowStore final : public RowStore {
 
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
     const std::lock_guard write_lock(write_mutex_);
-    if (has_failed_ || is_buffer_full()) RETURN_IF_ERROR(seal_buffer());
+    if (has_failed_ || is_buffer_full() || undoes_unsealed_write(entries)) {
+      RETURN_IF_ERROR(seal_buffer());
+      if (undoes_unsealed_write(entries)) {
+        return make_error(ErrorCode::out_of_space, "all write buffers wait for disk space");
+      }
+    }
     return write_entries(entries, metadata);
   }
 
@@ -516,6 +521,20 @@ class RocksRowStore final : public RowStore {
     return active_buffer_->may_affect_range(range.begin, range.end) ||
            std::ranges::any_of(active_ingestions_,
                                [&](const auto& rows) { return rows->overlaps_range(range.begin, range.end); });
+  }
+
+  // A clear hides older layers whatever their versions, but within one buffer the versions of a key must ascend.
+  // Requires: write_mutex_ is held.
+  bool undoes_unsealed_write(std::span<const VersionedMutations> entries) const {
+    bool has_overlap = false;
+    for (const VersionedMutations& entry : entries) {
+      if (!entry.has_unconditional_clears || entry.version >= highest_version_) continue;
+      visit_mutations(entry.mutations, [&](const Mutation& mutation) {
+        has_overlap |= mutation.type == MutationType::clear_range &&
+                       has_unsealed_write({std::string(mutation.key), std::string(mutation.operand)});
+      });
+    }
+    return has_overlap;
   }
 
   // Requires: write_mutex_ is held.

@@ -22,7 +22,8 @@ struct VersionedMutations {
   Version version;
   std::string_view mutations;  // Packed; without set_versionstamped_key.
   // Each clear_range hides whatever any file holds in its range, now or after remove_damage. Otherwise the store omits
-  // the parts in which it reads no row.
+  // the parts in which it reads no row. It may also have a lower version than earlier calls have written to its range,
+  // whose writes from that version on it then undoes. It must precede the other writes of its call to that range.
   bool has_unconditional_clears = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "protocol/operations.h"
 
 namespace tillerkv {
@@ -114,6 +115,12 @@ Result<void> ShardWriter::erase_range(const KeyRange& range) {
   append_topology_row(mutations, *view_.layout.topology);
   entries_.push_back({position_.point.version, mutations, /*has_unconditional_clears=*/true});
   view_.layout.distrusted.remove_range(range);
+  if (can_rewrite_history()) {
+    AvailableRanges copied;
+    copied.fill_range(range);
+    copied.retain_ranges(assigned_);
+    for (const KeyRange& part : copied.get_ranges()) view_.layout.distrusted.fill_range(part);
+  }
   return withdraw_range(range);
 }
 
@@ -150,7 +157,7 @@ Result<void> ShardWriter::change_layout(TopologyPtr topology) {
     // copy hold the most history.
     while (view_.layout.topology && range.begin < range.end) {
       const KeyRange part = view_.layout.past.find_uniform_prefix(range);
-      const Version version = get_min_copy_version(part);
+      const Version version = get_min_write_version(part);
       append_mutation(clear_mutations[version], {MutationType::clear_range, part.begin, part.end});
       view_.layout.past.add_range(part, version, version);
       range.begin = part.end;
@@ -199,7 +206,17 @@ Result<void> ShardWriter::skip_to_base(const proto::LogBase& base) {
   return change_layout(std::make_shared<proto::Topology>(base.topology()));
 }
 
+// Release 0.3.0 would send the undone writes to other replicas.
+bool ShardWriter::can_rewrite_history() const {
+  return view_.layout.topology && get_cluster_version(*view_.layout.topology) >= kClusterVersion4;
+}
+
 Version ShardWriter::get_min_copy_version(const KeyRange& range) const {
+  const bool is_rewritten = can_rewrite_history() && view_.layout.distrusted.find_range(range.begin, range.end);
+  return is_rewritten ? std::max(kGenesisPoint.version, get_oldest_version()) : get_min_write_version(range);
+}
+
+Version ShardWriter::get_min_write_version(const KeyRange& range) const {
   return std::max({kGenesisPoint.version, get_oldest_version(), view_.layout.past.get_min_copy_version(range)});
 }
 

@@ -56,7 +56,8 @@ class ShardWriter {
   Result<void> record_scrub();
 
   Version get_oldest_version() const { return view_.store->get_gc_watermark(); }
-  // The lowest version at which rows of the missing `range` may be written.
+  // The lowest version at which a copy of the missing `range` may start. That of a distrusted range starts with an
+  // unconditional clear, which undoes the later writes.
   Version get_min_copy_version(const KeyRange& range) const;
   // Writes to `range`, which stays missing. The versions ascend from get_min_copy_version to at most the applied one.
   Result<void> write_missing_rows(const KeyRange& range, std::vector<VersionedMutations> entries);
@@ -70,6 +71,9 @@ class ShardWriter {
  private:
   ShardWriter(EventLoop& loop, ShardState& state, std::string server_name, std::function<void()> notify_readers);
 
+  bool can_rewrite_history() const;
+  // The lowest version that no write to the missing `range` exceeds.
+  Version get_min_write_version(const KeyRange& range) const;
   void add_entries(const LogRecord& record, ClearRangeClipper& clipper, bool should_filter);
   // Adopts `topology`, clears the ranges that it takes from this server, and writes both after entries_.
   Result<void> change_layout(TopologyPtr topology);

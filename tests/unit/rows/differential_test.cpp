@@ -18,6 +18,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     std::array<Version, 2> versions;
     std::optional<Ingestion> ingestion;
     std::vector<std::string> file_rows;
+    bool is_rewrite = false;  // The clear of the first entry is unconditional.
   };
 
   std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
@@ -70,6 +71,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     std::vector<VersionedMutations> entries;
     entries.reserve(write.entries.size());
     for (const auto& [version, mutations] : write.entries) entries.push_back({version, mutations});
+    if (write.is_rewrite) entries.front().has_unconditional_clears = true;
     if (!write.ingestion) return require_success(store.write_mutations(entries, std::to_string(write_count)));
     const std::vector<std::string>& names = write.ingestion->file_names;
     for (std::size_t index = 0; index < names.size(); ++index) {
@@ -101,9 +103,26 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     }
   }
 
+  // Replaces the writes to a range from an earlier version on.
+  void draw_rewrite(Write& write) {
+    const std::size_t index = draw_below(2);
+    const Version min_version = std::max<Version>(1, store_->get_gc_watermark());
+    const Version last_version = write.versions[index] = std::max(min_version, write.versions[index]);
+    KeyRange range{draw_key(kPartitions[index]), draw_key(kPartitions[index])};
+    if (range.begin >= range.end) range = kPartitions[index];
+    Version version = min_version + draw_below(last_version - min_version + 1);
+    write.is_rewrite = true;
+    write.entries.emplace_back(version, pack_mutations({{MutationType::clear_range, range.begin, range.end}}));
+    for (auto count = draw_below(6); count > 0; --count) {
+      version += draw_below((last_version - version) / 2 + 1);
+      write.entries.emplace_back(version, draw_mutations(range));
+    }
+  }
+
   void write_random_entries() {
     Write write{.versions = get_versions()};
     if (has_ingestions_ && draw_below(8) == 0) draw_ingestion(write);
+    if (has_rewrites_ && !write.ingestion && draw_below(16) == 0) draw_rewrite(write);
     for (auto count = draw_below(6); count > 0; --count) {
       const std::size_t index = draw_below(2);
       write.versions[index] = std::max(store_->get_gc_watermark(), write.versions[index] + draw_below(3));
@@ -213,6 +232,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
 
   bool has_clear_bursts_ = false;
   bool has_ingestions_ = false;
+  bool has_rewrites_ = false;
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
   std::deque<Write> writes_;
   MemoryRowState reference_state_;
@@ -230,6 +250,12 @@ TEST_P(DifferentialTest, MatchesReferenceWhenMostRowsAreDeleted) {
 TEST_P(DifferentialTest, MatchesReferenceWithIngestedFiles) {
   has_ingestions_ = true;
   has_clear_bursts_ = GetParam() % 3 == 1;
+  run_random_steps();
+}
+
+TEST_P(DifferentialTest, MatchesReferenceWithRewrittenHistory) {
+  has_rewrites_ = true;
+  has_ingestions_ = GetParam() % 2 == 1;
   run_random_steps();
 }
 

@@ -104,8 +104,7 @@ TEST_F(RangeRepairTest, ReadStartsRepairThatKeepsHistoryOfOtherKeys) {
   EXPECT_FALSE(cluster.read_routed(request_keys({"k000", "k101"}, version)).has_error());
 }
 
-// Known issue: a repair copies no version below the applied one.
-TEST_F(RangeRepairTest, ExpectedFailureKeepsSnapshotThroughRepairsOfAllReplicas) {
+TEST_F(RangeRepairTest, KeepsSnapshotThroughRepairsOfAllReplicas) {
   const Version version = cluster.commit_rows(1, "new") - 1;
   cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
   for (const char name : {'a', 'b', 'c'}) {
@@ -114,7 +113,18 @@ TEST_F(RangeRepairTest, ExpectedFailureKeepsSnapshotThroughRepairsOfAllReplicas)
   }
   ASSERT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
   const bool is_readable = !cluster.read_routed(request_keys({"k101"}, version)).has_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_TRUE(is_readable);
+}
+
+TEST_F(RangeRepairTest, RewritesNoHistoryBeforeClusterVersion4) {
+  const Version version = cluster.commit_rows(1, "new") - 1;
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+  cluster.cluster_version = kMinClusterVersion;
+  cluster.change_shards({{"", "abc"}, {"k500", "abc"}});
+  get_damage('a') = {{"k100", "k103"}};
+  ASSERT_FALSE(scrub_server('a').has_error());
+  EXPECT_TRUE(cluster.read_direct('a', request_keys({"k101"}, version)).lacks_version());
+  expect_intact_replicas();
 }
 
 TEST_F(RangeRepairTest, RepairsOverlappingDamageOfAllReplicas) {
@@ -188,6 +198,8 @@ TEST_F(RangeRepairTest, KeepsDamagedRowsThatNoOtherReplicaHolds) {
 }
 
 TEST_F(RangeRepairTest, WaitsForSourceInsteadOfErasingStore) {
+  // A restarted source does not know the pins yet, so the repair copies all retained versions.
+  cluster.expire_history();
   for (const char name : {'b', 'c'}) cluster.stop_server(name);
   get_damage('a') = {{"k100", "k103"}};
   EXPECT_TRUE(scrub_server('a').has_error());

@@ -136,6 +136,7 @@ Version ShardCluster::commit_rows(int row_count, const std::string& value) {
 
 void ShardCluster::change_shards(const std::vector<ShardSpec>& shards) {
   proto::Topology topology;
+  topology.set_cluster_version(cluster_version);
   const auto add_server = [&](const std::string& name, const std::string& address) {
     proto::Server& server = *topology.add_servers();
     server.set_name(name);

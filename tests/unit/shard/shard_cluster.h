@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/operations.h"
+#include "protocol/release.h"
 #include "table/client/reads/read_router.h"
 #include "table/shard/shard_replica.h"
 #include "tests/support/memory_row_store.h"
@@ -85,7 +86,8 @@ class ShardCluster {
     return scheduler.run_until([&] { return is_durable(name); });
   }
 
-  std::size_t reply_bytes = 200;  // Of the servers that start from now on.
+  std::size_t reply_bytes = 200;                      // Of the servers that start from now on.
+  ClusterVersion cluster_version = kClusterVersion4;  // Of the next change_shards.
   SimulatedScheduler scheduler;
   SimulatedNetwork network{scheduler};
   ScriptedLog log{network};

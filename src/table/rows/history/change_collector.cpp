@@ -27,11 +27,13 @@ class ChangeCollector {
 
   // Takes the layers oldest first, which orders the writes of one version.
   Result<void> add_layer(const RowLayer& layer) {
+    remove_undone_writes(layer);
     layer.visit_cleared_ranges(scan_, [&](std::string_view begin, std::string_view end, Version version) {
       begin = std::max(begin, scan_.begin);
       if (version > scan_.base_version && version <= scan_.last_version && !is_beyond_limit({begin, version})) {
         writes_.push_back({std::string(begin), version, MutationType::clear_range, std::string(end)});
         kept_bytes_ += writes_.back().count_bytes();
+        max_version_ = std::max(max_version_, version);
       }
     });
     layer_bytes_ = 0;
@@ -67,6 +69,30 @@ class ChangeCollector {
  private:
   bool is_beyond_limit(const WritePosition& position) const { return limit_ && position >= WritePosition(*limit_); }
 
+  // Removes the writes of older layers to the keys that `layer` has cleared at a lower version.
+  void remove_undone_writes(const RowLayer& layer) {
+    std::vector<Write> clears;  // Ascending and disjoint.
+    layer.visit_cleared_ranges(scan_, [&](std::string_view begin, std::string_view end, Version version) {
+      if (version < max_version_)
+        clears.push_back({std::string(begin), version, MutationType::clear_range, std::string(end)});
+    });
+    if (clears.empty()) return;
+    // The removed bytes may be those after which add_write has ended the visit of a layer.
+    lower_limit();
+    for (Write& write : std::exchange(writes_, {})) {
+      const bool is_range = write.type == MutationType::clear_range;
+      const std::string end = is_range ? std::min(write.operand, std::string(scan_.end)) : get_successor_key(write.key);
+      auto clear = std::ranges::upper_bound(clears, write.key, {}, &Write::operand);
+      for (; clear != clears.end() && clear->key < end; ++clear) {
+        if (clear->version >= write.version) continue;
+        if (write.key < clear->key) writes_.push_back({write.key, write.version, write.type, clear->key});
+        write.key = clear->operand;
+      }
+      if (write.key < end) writes_.push_back(std::move(write));
+    }
+    sum_kept_bytes();
+  }
+
   bool add_write(std::string_view key, const RowVersion& row) {
     if (is_beyond_limit({key, row.version})) return false;
     const std::uint64_t addend = track_delta(key, row);
@@ -79,6 +105,7 @@ class ChangeCollector {
       write.operand = row.value.value_or("");
     }
     kept_bytes_ += write.count_bytes();
+    max_version_ = std::max(max_version_, row.version);
     // The last write of the layer must be one that lower_limit removes.
     return std::exchange(layer_bytes_, layer_bytes_ + write.count_bytes()) <= max_bytes_;
   }
@@ -107,6 +134,10 @@ class ChangeCollector {
       }
     }
     std::erase_if(writes_, [this](const Write& write) { return is_beyond_limit(write.get_position()); });
+    sum_kept_bytes();
+  }
+
+  void sum_kept_bytes() {
     kept_bytes_ = 0;
     for (const Write& write : writes_) kept_bytes_ += write.count_bytes();
   }
@@ -116,6 +147,7 @@ class ChangeCollector {
   std::vector<Write> writes_;
   std::size_t kept_bytes_ = 0;                            // Of writes_.
   std::optional<std::pair<std::string, Version>> limit_;  // The first write that is omitted.
+  Version max_version_ = 0;                               // Of all writes so far.
   std::size_t layer_bytes_ = 0;
   std::optional<Delta> previous_delta_;
   std::string previous_key_;
