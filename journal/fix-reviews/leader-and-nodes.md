@@ -31,8 +31,8 @@ and to one import that replaced lost rows. The manual describes that import, and
 
 - [Many current feeds fell behind without bound](../bugs/paced-rounds-starved-current-feeds.md). A regression; fixed.
 - [The limit on ended leases blocked the takeover of their actors](../bugs/limit-of-ended-leases-blocked-takeover.md). A regression; fixed.
-- Replacing all three disks in turn loses an open snapshot that lies between two imports of a range. 0.3.0 does so too. It is open, with
-  `ImportTest.ExpectedFailureSnapshotBetweenTwoImportsSurvivesReplacedDisks`. An empty replica replays each publication without its files, and clears the range at that version,
+- Replacing all three disks in turn loses an open snapshot that lies between two imports of a range. 0.3.0 does so too. [Fixed later](../bugs/snapshot-between-two-imports.md).
+  An empty replica replays each publication without its files, and clears the range at that version,
   so no copy can begin below the last one. Omitting that clear for a range that is already missing might fix it. That was not tried.
 
 ## Changed tests

@@ -14,8 +14,11 @@ Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr
   const PublicationPlan& plan = *planned;
   std::string mutations;
   for (const KeyRange& range : plan.unstaged_ranges) {
-    discard_range(range, version);
-    append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+    // A clear of the missing parts would keep their copy from starting at an earlier version.
+    for (const AvailableRanges::Entry& part : view_.layout.available.list_parts(range)) {
+      discard_range({part.begin, part.end}, version);
+      append_mutation(mutations, {MutationType::clear_range, part.begin, part.end});
+    }
   }
   // The files complete a shard that was lost, or was being copied.
   std::vector<KeyRange> completed_ranges = plan.ingestion.ranges;

@@ -239,8 +239,8 @@ TEST_F(ImportTest, AbsentReplicaCopiesPublishedRowsBeforeItServesThem) {
   EXPECT_GE(snapshot.get_version(), version);
 }
 
-// Expected to fail: a replica that replays a publication without its files copies no version before the last such one.
-TEST_F(ImportTest, ExpectedFailureSnapshotBetweenTwoImportsSurvivesReplacedDisks) {
+// Each empty replica replays both publications without their files.
+TEST_F(ImportTest, SnapshotBetweenTwoImportsSurvivesReplacedDisks) {
   ClusterOptions options = get_default_options();
   options.table_count = 3;
   options.table.log.retention_bytes = std::size_t{1} << 30;
@@ -269,7 +269,7 @@ TEST_F(ImportTest, ExpectedFailureSnapshotBetweenTwoImportsSurvivesReplacedDisks
   run_for(10s);
 
   EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(wait_for(snapshot.get(format_key(0))))), "transaction_too_old");
+  EXPECT_TRUE(is_success(wait_for(snapshot.get(format_key(0)))));
 }
 
 TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
