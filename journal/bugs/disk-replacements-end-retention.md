@@ -1,4 +1,4 @@
-# Open: three quick disk replacements lose the retained versions
+# Three quick disk replacements lost the retained versions
 
 - **Finder:** A model acting as tester (model-labelled), on real processes.
 - **Symptom:** With a trimmed log, three disks were replaced in turn with `wait` in between. A version that was 5 s old failed with `transaction_too_old`.
@@ -9,5 +9,5 @@
 - **Test:** `DiagnosisTest.ExpectedFailureReportsHistoryOnOneReplica`. The runbook names the interval.
 
 **Present tests.** Since 89658512 an empty replica copies the history: `FileCopyTest.CopiesRowsOnceWithHistoryAndLeavesNoStagedFile`,
-`PinTest.SnapshotsSurviveRebuildOfEveryReplica`. A replica that returns after a gap in the log does not:
-`ZoneTest.ExpectedFailureOldVersionSurvivesZoneLossAfterOthersCopiedRows`.
+`PinTest.SnapshotsSurviveRebuildOfEveryReplica`. A replica that returns after a gap in the log does so
+[if no two others hold it](catch-up-leaves-history-on-one-replica.md).

@@ -70,6 +70,17 @@ Version find_oldest_version(const proto::ShardStatus& status, const KeyRange& ra
   return version;
 }
 
+// Returns the oldest version and the name of each readable replica, in ascending order.
+std::vector<std::pair<Version, std::string>> list_replicas_by_history(const ClusterState& state, int shard_index) {
+  const KeyRange range = get_shard_range(state.topology, shard_index);
+  std::vector<std::pair<Version, std::string>> replicas;
+  for (const std::string& name : list_readable_replicas(state, shard_index)) {
+    replicas.emplace_back(find_oldest_version(*state.tables.at(name).shard, range), name);
+  }
+  std::ranges::sort(replicas);
+  return replicas;
+}
+
 // A replaced disk copies old versions from any replica that has them, so only the last such replica is irreplaceable.
 void add_snapshot_problems(const ClusterState& state, std::vector<Problem>& problems) {
   std::set<Version> pinned_versions;
@@ -81,13 +92,8 @@ void add_snapshot_problems(const ClusterState& state, std::vector<Problem>& prob
   }
   std::map<std::string, int> shard_counts;  // By the name of that replica.
   for (int index = 0; index < state.topology.shards_size() && !pinned_versions.empty(); ++index) {
-    std::vector<std::pair<Version, std::string>> replicas;
-    for (const std::string& name : list_readable_replicas(state, index)) {
-      replicas.emplace_back(find_oldest_version(*state.tables.at(name).shard, get_shard_range(state.topology, index)),
-                            name);
-    }
+    const auto replicas = list_replicas_by_history(state, index);
     if (replicas.size() < 2) continue;
-    std::ranges::sort(replicas);
     const auto pin = pinned_versions.lower_bound(std::max(replicas[0].first, gc_watermark));
     if (pin != pinned_versions.end() && *pin < replicas[1].first) ++shard_counts[replicas[0].second];
   }
@@ -97,6 +103,37 @@ void add_snapshot_problems(const ClusterState& state, std::vector<Problem>& prob
          fmt::format(
              "only table {} holds the version of an open snapshot for {} shard(s), until that snapshot is closed", name,
              shard_count)});
+  }
+}
+
+// Whether `status` serves every version of the retention period in `range`, which it holds.
+bool has_full_history(const proto::ShardStatus& status, const KeyRange& range) {
+  auto report = std::partition_point(status.shards().begin(), status.shards().end(),
+                                     [&](const proto::ShardReport& entry) { return entry.end() <= range.begin; });
+  for (; report != status.shards().end() && report->begin() < range.end; ++report) {
+    if (!report->has_full_history()) return false;
+  }
+  return true;
+}
+
+void add_retention_problems(const ClusterState& state, std::vector<Problem>& problems) {
+  std::map<std::string, int> shard_counts;  // By the name of the only replica with the full history.
+  for (int index = 0; index < state.topology.shards_size(); ++index) {
+    const KeyRange range = get_shard_range(state.topology, index);
+    const auto replicas = list_replicas_by_history(state, index);
+    const auto is_complete = [&](const auto& replica) {
+      return has_full_history(*state.tables.at(replica.second).shard, range);
+    };
+    // Replicas with equal histories can disagree briefly on the start of the retention period.
+    if (replicas.size() >= 2 && replicas[0].first < replicas[1].first && is_complete(replicas[0]) &&
+        std::ranges::count_if(replicas, is_complete) == 1) {
+      ++shard_counts[replicas[0].second];
+    }
+  }
+  for (const auto& [name, shard_count] : shard_counts) {
+    problems.push_back({ProblemKind::degraded, "",
+                        fmt::format("only table {} holds all retained versions of {} shard(s), until those expire",
+                                    name, shard_count)});
   }
 }
 
@@ -163,6 +200,7 @@ void add_range_problems(const ClusterState& state, std::vector<Problem>& problem
   }
   add_connection_problems(state, problems);
   add_snapshot_problems(state, problems);
+  add_retention_problems(state, problems);
   for (const KeyRange& range : list_lost_ranges(state.topology)) {
     const std::string message = make_lost_range_error(range).message;
     problems.push_back(

@@ -103,10 +103,9 @@ TEST_F(ZoneTest, OldVersionSurvivesZoneLossAfterOthersReplayedLog) {
   EXPECT_TRUE(read_old_version_after_three_outages(/*has_log_gap=*/false));
 }
 
-// Expected to fail: after a gap in the log, a replica copies older versions only for open snapshots.
-TEST_F(ZoneTest, ExpectedFailureOldVersionSurvivesZoneLossAfterOthersCopiedRows) {
+TEST_F(ZoneTest, OldVersionSurvivesZoneLossAfterOthersCopiedRows) {
   const bool is_readable = read_old_version_after_three_outages(/*has_log_gap=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_TRUE(is_readable);
 }
 
 TEST_F(ZoneTest, ReadsAndFollowersStayInTheirZone) {

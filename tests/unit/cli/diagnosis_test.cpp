@@ -51,6 +51,17 @@ TEST(DiagnosisTest, ReportsHistoryOnOneReplica) {
   EXPECT_THAT(list_problems(state).front(), HasSubstr("only table c holds the version of an open snapshot"));
 }
 
+TEST(DiagnosisTest, ReportsRetainedVersionsOnOneReplica) {
+  ClusterState state = make_healthy_state();
+  const auto get_report = [&](const char* name) { return state.tables[name].shard->mutable_shards(0); };
+  get_report("c")->set_has_full_history(true);
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
+  for (const char* name : {"a", "b"}) get_report(name)->set_readable_from(9);
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("only table c holds all retained versions")));
+  get_report("b")->set_has_full_history(true);
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
+}
+
 TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
   ClusterState state = make_healthy_state();
   auto& counters = *state.nodes["node:1"]->mutable_counters();

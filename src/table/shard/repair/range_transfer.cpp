@@ -56,7 +56,31 @@ void RangeTransfer::handle_local_page(Result<RowPage>& page) {
   is_distrusted_ = context_.writer.get_layout().distrusted.overlaps_range(range_);
   if (!page->rows.empty() || is_distrusted_)
     local_page_ = std::make_unique<PageDigests>(std::move(*page), digest_seed_);
-  query_source(0);
+  local_page_&& history_ == History::replica ? check_other_holders(0, 0) : query_source(0);
+}
+
+// Decides whether a comparison may omit the unpinned history. It may if two other replicas hold that for the whole
+// shard. It also does while one is silent, because the newest rows then lack redundancy.
+void RangeTransfer::check_other_holders(std::size_t source_index, int holder_count) {
+  if (source_index == sources_.size()) return query_source(0);
+  const auto is_avoided = [this](const std::string& name) { return context_.peers.is_avoided(name); };
+  omits_history_ = std::ranges::any_of(sources_, is_avoided);
+  if (omits_history_) return query_source(0);
+  const proto::Topology& topology = *context_.writer.get_layout().topology;
+  const KeyRange shard = get_shard_range(topology, find_shard_index(topology, range_.begin));
+  Request request = create_request(Request::VERSION);
+  request.set_begin(shard.begin);
+  request.set_end(shard.end);
+  request.set_version(context_.state.retention.get_retention_version());
+  context_.peers.send_request(sources_[source_index], std::move(request),
+                              bind_weakly(this, &RangeTransfer::handle_holder, source_index, holder_count, shard.end));
+}
+
+void RangeTransfer::handle_holder(std::size_t source_index, int holder_count, const std::string& shard_end,
+                                  Result<proto::CopyReply>& reply) {
+  if (reply && !reply->lacks_history() && reply->end() == shard_end) ++holder_count;
+  omits_history_ = holder_count == 2 || context_.peers.is_avoided(sources_[source_index]);
+  omits_history_ ? query_source(0) : check_other_holders(source_index + 1, holder_count);
 }
 
 // A source that is behind the log offers old versions, but cannot supply their changes. So one that has failed recently
@@ -77,7 +101,7 @@ void RangeTransfer::request_version(std::size_t source_index) {
   const Version applied_version = context_.writer.get_position().point.version;
   Request request = create_request(Request::VERSION);
   request.set_version(history_ == History::none ? applied_version : context_.writer.get_min_copy_version(range_));
-  if (local_page_ && history_ == History::replica) request.set_last_version(applied_version);
+  if (omits_history_) request.set_last_version(applied_version);
   context_.peers.send_request(sources_[source_index], std::move(request),
                               bind_weakly(this, &RangeTransfer::handle_version, source_index));
 }

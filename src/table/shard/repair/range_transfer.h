@@ -28,8 +28,8 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   };
   enum class State { ready, busy, complete, failed };
 
-  // Which versions before the applied one are copied. A few outdated rows can have a history of any size, which the
-  // other replicas keep, so with `replica` only pins extend a comparison into the past.
+  // Which versions before the applied one are copied. A few outdated rows can have a history of any size, so with
+  // `replica` only pins extend a comparison into the past, unless that would leave one replica with the history.
   enum class History { all, replica, none };
 
   // The result joins the available keys from `merge_begin` on.
@@ -53,6 +53,9 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   using ReplyHandler = Result<void> (RangeTransfer::*)(proto::CopyReply&);
 
   void handle_local_page(Result<RowPage>& page);
+  void check_other_holders(std::size_t source_index, int holder_count);
+  void handle_holder(std::size_t source_index, int holder_count, const std::string& shard_end,
+                     Result<proto::CopyReply>& reply);
   void query_source(std::size_t source_index);
   void handle_lag_check(std::size_t source_index, Result<proto::CopyReply>& reply);
   void request_version(std::size_t source_index);
@@ -92,6 +95,7 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   std::optional<proto::CopyReply> offer_;                  // The best reply to the VERSION requests.
   std::unique_ptr<PageDigests> local_page_;                // Null unless the range has outdated rows.
   bool is_distrusted_ = false;
+  bool omits_history_ = false;  // Except for pins.
   Version base_version_ = 0;
   std::string next_key_;          // Of the current phase.
   Version next_key_version_ = 0;  // The writes to next_key_ through this version are stored.

@@ -1,0 +1,17 @@
+# Two catch-ups left the retained versions on one replica, and `status` did not say so
+
+**Found by** models, in a simulated cluster and by reading (model-labelled).
+
+**How it showed.** Two zones were absent for longer than the log, and returned. `status` showed no problem. After the loss of the third zone, a read at a version within
+`--version-retention` failed.
+
+**Cause.** A replica that compares its outdated rows copied old versions only for open snapshots. It assumed that the other replicas held the rest. `status` checked only open snapshots.
+
+**Fix.** The comparison first asks the other replicas, and omits that history only if two hold it for the whole shard, or if one is silent. In the second case the newest rows have one
+copy, which is more urgent; the silent replica asks in turn when it returns. If only one replica has the history nevertheless, `status` reports that, and `wait` waits until it has expired.
+
+That report was [tried and dropped before](disk-replacements-end-retention.md), because it followed any two rebuilds. Copies now keep a second holder, so it is rare.
+
+**Tests.** `ZoneTest.OldVersionSurvivesZoneLossAfterOthersCopiedRows`, `DiagnosisTest.ReportsRetainedVersionsOnOneReplica`.
+
+**Cost.** Two more requests for each page of a comparison. The second of two catch-ups within the retention period copies that period's writes. Not measured.
