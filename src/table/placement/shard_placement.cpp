@@ -53,7 +53,10 @@ class ShardMoves {
       const std::string source = std::ranges::min(shard_.outgoing(), {}, [&](const std::string& name) {
         return std::pair(!adds_domain && domains.count_servers(domains_.get_domain(name)) == 1, rank_replica(name));
       });
-      if (!view_.is_down(source) && !view_.find_report(target, index_)->has_full_history()) return;
+      if (!view_.is_down(source) &&
+          (!view_.find_report(target, index_)->has_full_history() || holds_last_snapshot_copy(source, target))) {
+        return;
+      }
       count_probe(view_.is_down(source) || !view_.get_server(source).is_connected ? "shard_replica_rebuilt"
                                                                                   : "shard_replica_moved");
       LOG_INFO("shard {} has moved from {} to {}", quote_key(shard_.begin()), source, target);
@@ -65,6 +68,28 @@ class ShardMoves {
   }
 
  private:
+  // A copy omits the versions of a source that does not reply to it, although the leader may reach that source.
+  bool holds_last_snapshot_copy(const std::string& source, const std::string& target) const {
+    const auto find_oldest_version = [this](const std::string& name) {
+      const proto::ShardReport* report = view_.find_report(name, index_);
+      return report && report->readable_from() != 0 ? report->readable_from() : ~Version{0};
+    };
+    const Version source_version = find_oldest_version(source);
+    Version other_version = find_oldest_version(target);
+    for (const std::string& name : shard_.replicas()) {
+      if (name != source) other_version = std::min(other_version, find_oldest_version(name));
+    }
+    const auto is_last_copy = [&](const proto::PinReport& pin) {
+      return source_version <= pin.version() && pin.version() < other_version;
+    };
+    return source_version < other_version &&
+           std::ranges::any_of(
+               view_.servers,
+               [&](const auto& entry) {
+                 return entry.second.status && std::ranges::any_of(entry.second.status->pins(), is_last_copy);
+               });
+  }
+
   // Higher for a server that is more useful to keep.
   std::tuple<bool, bool, bool> rank_replica(const std::string& name) const {
     return {!view_.is_down(name), !view_.topology->servers(domains_.get_server_index(name)).is_draining(),

@@ -61,6 +61,21 @@ TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterRebuiltReplicaHasFullHistory) {
   }
 }
 
+TEST_F(ConcurrentCopyTest, LastReplicaWithOpenSnapshotStaysIfCopyOmitsThatVersion) {
+  for (const bool is_copied : {false, true}) {
+    ModelCluster model(4);
+    for (const char* name : {"t1", "t2", "t3"}) model.servers[name].oldest_version = 9;
+    model.servers["t2"].pinned_version = 5;
+    ASSERT_TRUE(model.drain_server("t0"));
+    model.run_until_stable();
+    EXPECT_THAT(model.topology.shards(0).replicas(), testing::Contains("t0"));
+    if (is_copied) model.servers["t3"].oldest_version = 5;
+    if (!is_copied) model.servers["t2"].pinned_version.reset();
+    model.run_until_stable();
+    EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
+  }
+}
+
 TEST_F(ConcurrentCopyTest, StoppedReplicaDoesNotCountAsHolderOfHistory) {
   for (auto& [name, server] : cluster.servers) server.has_durable_copies = true;
   for (const char* name : {"t0", "t1"}) ASSERT_TRUE(cluster.drain_server(name));

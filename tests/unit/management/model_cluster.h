@@ -26,6 +26,8 @@ class ModelCluster {
     std::uint64_t flushed_index = 100;
     bool is_log_current = true;  // While it is a connected member or learner.
     bool is_lagging = false;
+    Version oldest_version = 1;
+    std::optional<Version> pinned_version;
     std::uint64_t free_disk_bytes = kMebibyte << 30;  // Each server reports that its rows occupy 1 MiB.
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
@@ -190,6 +192,7 @@ class ModelCluster {
     status->set_flushed_index(server.flushed_index);
     status->set_witnessed_log_generation(topology.log_generation());
     status->set_disk_bytes(kMebibyte);
+    if (server.pinned_version) status->add_pins()->set_version(*server.pinned_version);
     status->set_free_disk_bytes(server.free_disk_bytes);
     for (int index = 0; index < topology.shards_size(); ++index) {
       const bool is_replica = contains_name(topology.shards(index).replicas(), name);
@@ -199,7 +202,7 @@ class ModelCluster {
       report.set_end(std::string(get_shard_end(topology, index)));
       report.set_is_durable(is_replica || server.has_durable_copies);
       report.set_has_full_history(is_replica ? !server.is_recently_rebuilt : server.has_full_history);
-      report.set_readable_from(report.is_durable() ? 1 : 0);
+      report.set_readable_from(report.is_durable() ? server.oldest_version : 0);
       report.set_is_measured(true);
       const auto [size_bytes, size_split_key] = measure_shard(index, key_bytes);
       const auto [load, load_split_key] = measure_shard(index, key_loads);

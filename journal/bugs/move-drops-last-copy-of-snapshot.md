@@ -1,0 +1,17 @@
+# A move removed the last replica of an open snapshot
+
+**Found by** a model, by reading (model-labelled). Reproduced in the planner's model, not on real processes.
+
+**How it showed.** Only the source of a move held a snapshot that was older than the retention period. If it did not answer the target for 15 s, the target copied the newer versions
+from another replica, and the move then deleted the snapshot.
+
+**Cause.** Silence does not prove that a version is gone. The copy must go on nevertheless, since the newest rows need their redundancy, and omitting a version loses nothing by itself.
+The loss came from the leader, which ended a move once the target held the retention period, whatever the open snapshots needed.
+
+**Fix.** A working replica is not removed while it alone holds the version of an open snapshot. `status` names it, and the move ends when that snapshot closes.
+
+**Rejected.** Copying the history later, when the silent replica returns: the range would be missing on a healthy replica meanwhile, which risks the newest rows for the sake of a snapshot.
+
+**Test.** `ConcurrentCopyTest.LastReplicaWithOpenSnapshotStaysIfCopyOmitsThatVersion`.
+
+**Cost.** Such a drain waits for the snapshot. A replica that stays down until it is replaced still takes its versions with it.
