@@ -31,7 +31,8 @@ struct ShardPosition {
   std::uint64_t history_time_ms = 0;
   std::uint64_t copy_sequence = 0;      // The number of chunks that were copied into this store.
   std::optional<Version> gc_watermark;  // The highest in the log. Releases before 0.3.0 stored none.
-  // A release before 0.4.0, whose repairs could leave wrong rows, has written the store since its last complete scrub.
+  // A release before 0.4.0, whose repairs could leave wrong rows, has written the store or the source of a copy since
+  // the last complete scrub.
   bool needs_scrub = false;
 };
 

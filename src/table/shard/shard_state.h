@@ -86,6 +86,9 @@ struct ShardState {
   // The index after which the erased rows need the log, while the server may still return to them; otherwise 0.
   std::atomic<std::uint64_t> erased_index = 0;
   std::atomic<bool> is_claiming_repair = false;  // As in ShardStatus.
+  std::atomic<bool> needs_scrub = false;         // As in ShardPosition.
+  // Of the replies that were copied from replicas that needed a scrub. Only the apply loop uses it.
+  std::uint64_t unconfirmed_copy_count = 0;
   Guarded<std::optional<Error>> store_error;
   Guarded<RowStoreStatistics> statistics;
   Guarded<std::shared_ptr<const ShardMeasurements>> shard_measurements;

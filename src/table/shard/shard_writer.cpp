@@ -29,6 +29,7 @@ Result<std::unique_ptr<ShardWriter>> ShardWriter::open(EventLoop& loop, ShardSta
   }
   std::unique_ptr<ShardWriter> writer(new ShardWriter(loop, state, identity.name, std::move(notify_readers)));
   writer->position_ = *position;
+  state.needs_scrub = position->needs_scrub;
   writer->assigned_ =
       layout->topology ? get_assigned_ranges(*layout->topology, writer->server_name_) : layout->available.get_ranges();
   state.retention.raise_gc_watermark(position->gc_watermark.value_or(store->get_gc_watermark()));
@@ -131,7 +132,13 @@ Result<void> ShardWriter::erase_unassigned_distrusted_ranges() {
   return {};
 }
 
+void ShardWriter::require_scrub() {
+  state_.needs_scrub = position_.needs_scrub = true;
+  ++state_.unconfirmed_copy_count;
+}
+
 Result<void> ShardWriter::record_scrub() {
+  state_.needs_scrub = false;
   return std::exchange(position_.needs_scrub, false) ? write_entries() : Result<void>();
 }
 

@@ -52,6 +52,8 @@ class ShardWriter {
   Result<void> distrust_range(const KeyRange& range);
   // The same, and deletes its rows whatever the files hold, so that none of them is used again.
   Result<void> erase_range(const KeyRange& range);
+  // The next write has rows from a replica that needs a scrub.
+  void require_scrub();
   // A scrub has confirmed all rows.
   Result<void> record_scrub();
 

@@ -333,6 +333,20 @@ TEST_F(RangeRepairTest, RepeatsScrubOfEarlierReleaseUntilItIsConfirmed) {
   EXPECT_EQ(get_status('a').scrub_counts().compared_bytes(), compared_bytes);
 }
 
+TEST_F(RangeRepairTest, ScrubsRowsThatWereCopiedFromUnconfirmedReplica) {
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  restart_server('a', [](MemoryRowState& disk) {
+    disk.rows["k700+"] = {{1, "revived"}};
+    disk.metadata.pop_back();
+  });
+  cluster.change_shards({{"", "abc", "d"}, {"k500", "abc", "d"}});
+  cluster.run_commits(30s);
+  ASSERT_TRUE(has_stored_value('d', "k700+"));
+  for (const char name : {'b', 'c'}) cluster.start_server(name);
+  cluster.run_commits(60s);
+  EXPECT_FALSE(has_stored_value('d', "k700+"));
+}
+
 TEST_F(RangeRepairTest, ScrubReportsRepairOnlyOnceItIsDurable) {
   falsify_row('a', "k100", "wrong");
   cluster.get_server('a').inject_error = [](RowStoreOperation operation) {

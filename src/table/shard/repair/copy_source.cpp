@@ -162,6 +162,7 @@ Result<proto::CopyReply> CopySource::execute_request(const proto::CopyRequest& r
   const bool accepts_later_version = request.kind() == proto::CopyRequest::VERSION;
   const Version min_version = accepts_later_version ? find_oldest_needed_version(request) : request.version();
   proto::CopyReply reply;
+  reply.set_is_confirmed(!state_.needs_scrub);
   RETURN_IF_ERROR(select_prefix(*view, state_.retention.hold_version(min_version, loop_.get_time()), request, reply));
   if (accepts_later_version) {
     reply.set_lacks_history(reply.version() > std::max(min_version, state_.retention.get_gc_watermark()));

@@ -295,6 +295,7 @@ void RangeTransfer::send_request(Request request, ReplyHandler handler) {
 
 void RangeTransfer::dispatch_reply(ReplyHandler handler, Result<proto::CopyReply>& reply) {
   if (reply) answered_kind_ = request_.kind();
+  if (reply && !reply->is_confirmed()) context_.writer.require_scrub();
   Result<void> result = reply ? check_base_version() : std::unexpected(reply.error());
   if (result) result = (this->*handler)(*reply);
   if (!result) fail_transfer(result.error());

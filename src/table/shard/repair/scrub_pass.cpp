@@ -157,8 +157,9 @@ void ScrubPass::handle_digest(std::size_t peer_index, Result<proto::CopyReply>& 
     page_ = std::make_unique<PageDigests>(std::move(page), digest_seed_);
     if (!peer_digests_.empty()) return request_digest(0);
   }
-  if (reply->digests(0) != page_->compute_digest(0, 0)) {
-    peer_digests_.push_back(reply->digests(0));
+  peer_digests_.push_back(reply->digests(0));
+  // A majority of the replicas is needed. The target of a move is none of them, and may have copied from a wrong one.
+  if (2 * std::ranges::count(peer_digests_, page_->compute_digest(0, 0)) < std::ssize(peer_names_)) {
     return request_digest(peer_index + 1);
   }
   proto::ScrubCounts counts;
@@ -170,6 +171,7 @@ void ScrubPass::handle_digest(std::size_t peer_index, Result<proto::CopyReply>& 
 void ScrubPass::handle_unconfirmed_page() {
   KeyRange range = page_->get_page().range;
   proto::ScrubCounts counts;
+  std::erase(peer_digests_, page_->compute_digest(0, 0));
   std::ranges::sort(peer_digests_);
   if (peer_digests_.empty()) {
     counts.set_skipped_range_count(peer_names_.empty() ? 0 : 1);

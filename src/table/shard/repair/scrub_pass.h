@@ -55,7 +55,7 @@ class ScrubPass : public std::enable_shared_from_this<ScrubPass> {
   std::uint64_t digest_seed_ = 0;
   std::unique_ptr<PageDigests> page_;
   std::vector<std::string> peer_names_;
-  std::vector<std::uint64_t> peer_digests_;  // All differ from that of page_.
+  std::vector<std::uint64_t> peer_digests_;
 
   std::optional<Instant> repair_deadline_;  // Set while the pass waits for the store or a repair.
   int failure_count_ = 0;                   // Of the current step.

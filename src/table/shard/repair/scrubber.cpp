@@ -26,7 +26,7 @@ void Scrubber::start_pass(ChannelId id, const KeyRange& range, ScrubPass::Callba
 }
 
 void Scrubber::expedite_background_pass() {
-  if (interval_ == Duration::zero() || std::exchange(is_expedited_, true)) return;
+  if (interval_ == Duration::zero() || expedited_retry_delay_) return;
   timer_->cancel();
   expedited_retry_delay_ = kMinExpeditedRetryDelay;
   start_background_pass();
@@ -38,12 +38,13 @@ void Scrubber::start_background_pass() {
   const TopologyPtr topology = context_.state.view.get_value()->layout.topology;
   const std::string start_key =
       topology ? topology->shards(static_cast<int>(context_.loop.draw_random() % topology->shards_size())).begin() : "";
-  const auto handle_report = [this, end_time = context_.loop.get_time() + duration](const proto::ScrubReport& report) {
+  const auto handle_report = [this, end_time = context_.loop.get_time() + duration,
+                              copy_count = context_.state.unconfirmed_copy_count](const proto::ScrubReport& report) {
     const Duration min_delay = interval_ / kStartDelayDivisor;
     timer_->start(report.has_error() ? min_delay : std::max(min_delay, end_time - context_.loop.get_time()));
     if (report.has_error()) LOG_WARNING("the background scrub has ended early: {}", report.error().message());
     if (!report.has_error() && report.counts().skipped_range_count() == 0 &&
-        report.counts().disputed_range_count() == 0) {
+        report.counts().disputed_range_count() == 0 && context_.state.unconfirmed_copy_count == copy_count) {
       expedited_retry_delay_.reset();
       handle_confirmation_();
     } else if (expedited_retry_delay_) {

@@ -12,7 +12,7 @@ class Scrubber {
   // other replicas have confirmed or replaced all rows.
   Scrubber(ScrubPass::Context context, Duration interval, std::function<void()> handle_confirmation);
 
-  // The first call replaces the background pass by one at full speed, which is repeated until it confirms all rows.
+  // Replaces a slow background pass by one at full speed, which is repeated until it confirms all rows.
   void expedite_background_pass();
 
   // Replaces any earlier pass of channel `id`.
@@ -25,7 +25,6 @@ class Scrubber {
   ScrubPass::Context context_;
   Duration interval_;
   std::function<void()> handle_confirmation_;
-  bool is_expedited_ = false;
   std::optional<Duration> expedited_retry_delay_;  // Present while passes run at full speed.
   std::map<ChannelId, std::shared_ptr<ScrubPass>> passes_;
   std::shared_ptr<ScrubPass> background_pass_;
