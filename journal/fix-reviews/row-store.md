@@ -22,8 +22,8 @@ The loads ignored the report of a snapshot on one replica. Three reads of open s
 
 1. [Revived rows outlasted the upgrade if one replica was down](../bugs/upgrade-scrub-runs-once.md), in 2 of 2 runs. Fixed.
 2. [A replica that was behind the log blocked a rebuild](../bugs/lagging-source-blocks-rebuild.md), in 2 of 2 runs. Release 0.3.0 passed. Fixed.
-3. A refill that [0.3.0 left unreadable](../bugs/repair-blocks-refill.md) stays so after the upgrade, and its repetition times out, in 2 of 2 runs. Open:
-   the replicas have skipped all later writes to that range, so its stored rows cannot simply be served.
+3. A refill that [0.3.0 left unreadable](../bugs/repair-blocks-refill.md) stays so after the upgrade, and its repetition times out, in 2 of 2 runs. The replicas have skipped all
+   later writes to that range, so its stored rows cannot simply be served. [Fixed later](../bugs/refill-stays-missing-after-upgrade.md).
 
 ## Changed tests
 

@@ -123,6 +123,8 @@ void LogApplier::handle_store_error(std::uint64_t store_generation, const Error&
 void LogApplier::stop_store() {
   follower_.reset();
   record_saver_.reset();
+  refill_recovery_.reset();
+  next_refill_key_.clear();
   gap_base_.reset();
   copier_.restart_copying(nullptr);
   repairer_.set_writer(nullptr);
@@ -324,6 +326,24 @@ void LogApplier::run_maintenance() {
   release_if_rebuilt(durable_position);
   track_erased_rows();
   advance_gc_watermark(durable_position);
+  recover_refills();
+}
+
+void LogApplier::recover_refills() {
+  if (!follower_ || gap_base_ || !writer_->get_position().needs_scrub) return refill_recovery_.reset();
+  if (rebuild_index_ == 0 || writer_->get_position().point.index < rebuild_index_) return;
+  if (!refill_recovery_) {
+    std::optional<KeyRange> range = RefillRecovery::find_candidate(*writer_, next_refill_key_);
+    if (!range) return;
+    refill_recovery_ = std::make_shared<RefillRecovery>(loop_, directory_, scrub_worker_, *writer_, std::move(*range));
+  }
+  const Result<bool> has_ended = refill_recovery_->advance_recovery();
+  if (!has_ended) return record_error(has_ended.error());
+  if (!*has_ended) return;
+  const KeyRange range = std::exchange(refill_recovery_, nullptr)->get_range();
+  next_refill_key_ = range.end;
+  copier_.restart_range(range);
+  needs_prompt_flush_ = true;
 }
 
 void LogApplier::advance_gc_watermark(const ShardPosition& durable_position) {

@@ -8,6 +8,7 @@
 #include "table/client/log_follower.h"
 #include "table/shard/repair/damage_repairer.h"
 #include "table/shard/repair/record_saver.h"
+#include "table/shard/repair/refill_recovery.h"
 #include "table/shard/repair/repair_sources.h"
 #include "table/shard/repair/scrubber.h"
 
@@ -56,6 +57,7 @@ class LogApplier {
   void flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index);
   void track_erased_rows();
   void track_rebuild_progress();
+  void recover_refills();
   bool is_rebuild_stalled() const;
   void release_if_rebuilt(const ShardPosition& durable_position);
 
@@ -87,6 +89,8 @@ class LogApplier {
   std::unique_ptr<RepairSources> repair_sources_;
   std::optional<proto::LogBase> gap_base_;     // While it is set, only saved records are applied.
   std::unique_ptr<RecordSaver> record_saver_;  // Null unless the server may return to erased rows.
+  std::shared_ptr<RefillRecovery> refill_recovery_;
+  std::string next_refill_key_;  // The shards below it were examined since the store was opened.
   bool should_erase_ = false;
   bool has_open_failed_ = false;
   Duration reopen_delay_{};

@@ -73,6 +73,7 @@ void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clippe
 Result<void> ShardWriter::write_entries(const Ingestion* ingestion) {
   std::string range_mutations;
   if (std::exchange(has_unwritten_ranges_, false)) {
+    ++copy_write_count_;
     append_range_rows(range_mutations, view_.layout);
     entries_.push_back({position_.point.version, range_mutations});
   }

@@ -33,6 +33,7 @@ class ShardWriter {
   // Withdraws the store from the readers.
   void close_view();
 
+  const std::string& get_server_name() const { return server_name_; }
   const ShardPosition& get_position() const { return position_; }
   const ShardLayout& get_layout() const { return view_.layout; }
   // The whole key space at index 0.
@@ -40,6 +41,8 @@ class ShardWriter {
   bool has_missing_ranges() const { return available_ranges_ != assigned_; }
   // The total size of the mutations that this writer has written.
   std::uint64_t get_written_bytes() const { return written_bytes_; }
+  // Rises with each write that changes the lists of ranges, which every write to a missing range does.
+  std::uint64_t get_copy_write_count() const { return copy_write_count_; }
 
   // `records` follow the position and are filtered for the assigned ranges. Those without an effect may be missing.
   // Only the last may change the topology, and the publication of an import comes alone.
@@ -102,6 +105,7 @@ class ShardWriter {
   std::vector<VersionedMutations> entries_;  // Of the next write.
   bool has_unwritten_ranges_ = false;        // The lists of available and past ranges must join the next write.
   std::uint64_t written_bytes_ = 0;
+  std::uint64_t copy_write_count_ = 0;
 };
 
 }  // namespace tillerkv

@@ -1,7 +1,7 @@
 // Scrubs, repairs of damaged ranges, and catch-up by digest.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "protocol/import_jobs.h"
 #include "table/shard/shard_format.h"
 #include "tests/unit/shard/shard_cluster.h"
 
@@ -284,24 +284,69 @@ TEST_F(RangeRepairTest, ErasesUnassignedRangeThatEarlierReleaseDistrusted) {
   EXPECT_EQ(find_stored_value('a', kDistrustedKey), "");
 }
 
-// Known issue: with such a mark on every replica, release 0.3.0 ingested a refill and left its range missing.
-TEST_F(RangeRepairTest, ExpectedFailureServesRefillThatEarlierReleaseLeftMissing) {
-  AvailableRanges available;
-  available.fill_range({"", "k500"});
-  AvailableRanges distrusted;
-  distrusted.fill_range({"k500", std::string(kKeySpaceEnd)});
-  for (const char name : {'a', 'b', 'c'}) {
-    restart_server(name, [&](MemoryRowState& disk) {
-      disk.rows["\xff\xff/available"] = {{1, available.encode_ranges()}};
-      disk.rows[std::string(kDistrustedKey)] = {{1, distrusted.encode_ranges()}};
-      disk.metadata.pop_back();
-    });
+// With such a mark on every replica, release 0.3.0 ingested a refill, left its range missing, and skipped its writes.
+class MissingRefillTest : public RangeRepairTest {
+ protected:
+  // It publishes the rows that the range has already, so the model of the cluster stays valid.
+  MissingRefillTest() {
+    RowTotals totals;
+    for (int index = 500; index < kRowCount; ++index) totals.add_row(fmt::format("k{}", index), value_);
+    proto::Topology topology = cluster.log.get_topology();
+    proto::ImportJob& job = *topology.add_imports();
+    job.set_id(1);
+    job.set_name("refill");
+    job.set_begin("k500");
+    job.set_end(std::string(kKeySpaceEnd));
+    job.set_part_count(1);
+    job.set_state(proto::ImportJob::PUBLISHED);
+    job.set_version(version_);
+    job.set_publication_index(cluster.log.get_point().index + 1);
+    job.set_shard_totals(encode_shard_totals({&totals, 1}));
+    std::string mutations;
+    append_mutation(mutations, {MutationType::clear_range, job.begin(), job.end()});
+    cluster.log.append_record(mutations, topology);
+    cluster.commit_mutations({{MutationType::add, "k600", "12345678"}, {MutationType::clear_range, "k490", "k510"}});
+    cluster.run_commits(5s);
   }
-  cluster.scheduler.run_for(30s);
-  ASSERT_TRUE(has_stored_value('a', "k600"));
-  ASSERT_FALSE(cluster.read_routed(request_keys({"k100"})).has_error());
-  const bool is_readable = !cluster.read_routed(request_keys({"k600"})).has_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+
+  // Gives the replicas the state that release 0.3.0 left, with the first `row_count` rows of the refill.
+  void upgrade_replicas(int row_count) {
+    AvailableRanges distrusted;
+    distrusted.fill_range({"k700", "k710"});
+    for (const char name : {'a', 'b', 'c'}) {
+      restart_server(name, [&](MemoryRowState& disk) {
+        for (int index = 500; index < 500 + row_count; ++index)
+          disk.rows[fmt::format("k{}", index)] = {{version_, value_}};
+        disk.rows[std::string(kDistrustedKey)] = {{1, distrusted.encode_ranges()}};
+        disk.metadata.pop_back();
+      });
+    }
+    cluster.run_commits(5s);
+    ASSERT_TRUE(has_stored_value('a', "k600"));
+    ASSERT_FALSE(cluster.read_routed(request_keys({"k100"})).has_error());
+  }
+
+  bool is_refill_readable() { return !cluster.read_routed(request_keys({"k600"})).has_error(); }
+
+  const std::string value_ = std::string(20, 'v');
+  const Version version_ = cluster.log.get_point().version + 1;
+};
+
+TEST_F(MissingRefillTest, ServesRefillThatEarlierReleaseLeftMissing) {
+  upgrade_replicas(kRowCount - 500);
+  ASSERT_TRUE(is_refill_readable());
+  expect_intact_replicas(kRowCount - 20);
+}
+
+TEST_F(MissingRefillTest, ServesNoRefillThatDiffersFromItsPublication) {
+  upgrade_replicas(kRowCount - 501);
+  EXPECT_FALSE(is_refill_readable());
+}
+
+TEST_F(MissingRefillTest, ServesNoRefillWithoutItsLaterWrites) {
+  trim_log();
+  upgrade_replicas(kRowCount - 500);
+  EXPECT_FALSE(is_refill_readable());
 }
 
 TEST_F(RangeRepairTest, ScrubsStoreOfEarlierReleaseOnceAtStart) {

@@ -14,8 +14,6 @@ constexpr std::uint64_t kMaxRowBytes = std::uint64_t{32} << 20;
 constexpr Duration kMaxRowsDuration = 4s;
 constexpr std::size_t kMaxLaterRecordBytes = std::size_t{256} << 20;
 constexpr std::uint64_t kBucketFanOut = std::uint64_t{1} << PageDigests::kBitsPerLevel;
-// Above every write, and never below the GC watermark.
-constexpr Version kLocalReadVersion = ~Version{0} - 1;
 
 }  // namespace
 

@@ -10,6 +10,9 @@
 
 namespace tillerkv {
 
+// Above every write, and never below the GC watermark.
+inline constexpr Version kLocalReadVersion = ~Version{0} - 1;
+
 // All rows of `range` at one version.
 struct RowPage {
   // Removes the keys from `end` on.

@@ -1,0 +1,19 @@
+# A refill that 0.3.0 had left missing stayed unreadable after the upgrade
+
+**Found by** a model acting as tester, on real processes (model-labelled).
+
+**How it showed.** [Under 0.3.0](repair-blocks-refill.md), every replica had ingested the refill and left its shard missing. After the upgrade each waited for a copy from the others.
+
+**Cause.** The replicas had skipped all later writes to the missing shard, so their rows were outdated, and nothing showed that they were even complete.
+
+**Fix.** The log has both. It is not trimmed while a shard has no durable replica, so it holds the publication and every later write, and the publication has the count and a checksum of the
+shard's rows. `RefillRecovery` examines each wholly missing shard with a repair's mark, in a store that 0.3.0 has written. If its rows match the publication, it applies the later writes
+and makes the shard available, in one write.
+
+**Tests.** `MissingRefillTest.*`. They replace the expected failure, whose state had no publication in its trimmed log. No cluster reaches that state, and no fix could serve it: the disks
+are the same with and without a skipped write. `ServesNoRefillWithoutItsLaterWrites` shows such a write.
+
+**Cost.** Such a server reads the retained log and the shard once after each start. Not measured.
+
+**Limits.** The shard stays missing if over 1 GiB of writes followed the refill, or if it is empty and another shard of that import is not. Its rows and writes are kept. A forced drain of its
+replicas and a new refill should then restore it; that was not tried.
