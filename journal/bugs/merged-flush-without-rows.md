@@ -21,5 +21,8 @@ flush without rows. It accepts a table of the second kind only if the count of f
 
 **Cost.** `SEQUENCE` grows by 8 bytes at the first open.
 
-**Limit.** Both rules need the hash, and a manifest that ends at or before `SEQUENCE`. A store with both causes stays closed (`ExpectedFailureOpensAfterCompactionAndClearWithoutRows`), and so does one that loses both
+**Limit.** Both rules need the hash, and a manifest that ends at or before `SEQUENCE`. A store stays closed if it loses both
 manifests again before it has merged the repeated records.
+
+**Both causes together** also kept a store closed, because merged flushes made the count inexact. The table of a flush that starts a generation now says so in a property, which needs no
+count (`OpensAfterCompactionAndClearWithoutRows`). The tables of earlier releases lack it, and keep the older rule. It costs about 30 bytes in each flushed table.

@@ -250,18 +250,15 @@ TEST_F(FlushReplayTest, UsesSequenceFileOfEarlierRelease) {
   expect_recovered_version(2);
 }
 
-// Known issue: the compacted flushes without rows hide whether a table is missing before that of the clear_range.
-TEST_F(FlushReplayTest, ExpectedFailureOpensAfterCompactionAndClearWithoutRows) {
+TEST_F(FlushReplayTest, OpensAfterCompactionAndClearWithoutRows) {
   flush_uncompacted_versions(2);
   compact_all_tables();
   flush_empty_clear(2, /*keeps_history=*/true);
   ASSERT_TRUE(fs::remove(options_.directory + "/history/3-2.rows"));
   fs::remove_all(options_.directory + "/history/2-2.checkpoint");
   truncate_manifests(0);
-  const std::set<fs::path> table_paths = list_files(".sst");
-  const bool is_open = open_store().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
-  EXPECT_EQ(list_files(".sst"), table_paths);
+  ASSERT_NO_FATAL_FAILURE(expect_recovered_version(2));
+  EXPECT_EQ(store_->get_durable_metadata(), "2 cleared");
 }
 
 // Known issue: only the manifest has the inputs and the level of a compaction.

@@ -110,7 +110,7 @@ TEST_F(RocksDefectsTest, HashIndexFlagInPropertiesBlockIsCorruption) {
   const rocksdb::Options options = make_rows_options(/*block_cache_bytes=*/1 << 20, /*write_buffer_bytes=*/1 << 20);
   const std::string path = directory_ + "/rows";
   const RocksLayer no_rows([](rocksdb::ReadOptions& /*options*/) { return rocksdb::NewEmptyIterator(); });
-  require_success(write_rows_file(options, path, {}, {}, no_rows, "state"));
+  require_success(write_rows_file(options, path, {}, {}, no_rows, "state", /*starts_generation=*/false));
   std::ifstream stream(path);
   std::string bytes(std::istreambuf_iterator<char>(stream), {});
   // The last 52 bytes start with the offset of the metaindex block, which follows the properties and a 5-byte trailer.

@@ -84,6 +84,30 @@ rocksdb::Options make_ingested_options(rocksdb::Options options) {
   return options;
 }
 
+// Adds kStartsGenerationProperty to a table.
+class GenerationMarker final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  const char* Name() const override { return kStartsGenerationProperty; }
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
+    return new Collector();
+  }
+
+ private:
+  struct Collector final : rocksdb::TablePropertiesCollector {
+    const char* Name() const override { return kStartsGenerationProperty; }
+    rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+    rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
+                               rocksdb::EntryType /*type*/, rocksdb::SequenceNumber /*sequence*/,
+                               std::uint64_t /*file_size*/) override {
+      return {};
+    }
+    rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
+      properties->emplace(kStartsGenerationProperty, "");
+      return {};
+    }
+  };
+};
+
 // Ignores all entries after the first error.
 class TableWriter {
  public:
@@ -241,8 +265,10 @@ Result<StateRecord> read_state_record(rocksdb::DB& database) {
 
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,
-                                      std::string_view state_record) {
-  TableWriter writer(make_ingested_options(rows_options), path);
+                                      std::string_view state_record, bool starts_generation) {
+  rocksdb::Options options = make_ingested_options(rows_options);
+  if (starts_generation) options.table_properties_collector_factories.push_back(std::make_shared<GenerationMarker>());
+  TableWriter writer(options, path);
   std::string encoded_row;
   const auto older_cursor = older_rows.create_cursor({.begin = "", .end = kRowKeyLimit});
   TombstoneFilter tombstones([&](std::string_view key) { return find_next_row(*older_cursor, key); });

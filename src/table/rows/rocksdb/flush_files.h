@@ -34,6 +34,9 @@
 
 namespace tillerkv {
 
+// An empty table property of the rows file that starts a generation, even without a row. Releases before 0.4.0 omit it.
+inline constexpr const char* kStartsGenerationProperty = "tillerkv.starts_generation";
+
 // The value of kReservedKey.
 struct StateRecord {
   bool operator==(const StateRecord&) const = default;
@@ -55,7 +58,7 @@ Result<StateRecord> read_state_record(rocksdb::DB& database);
 // Writes and syncs the newest version of each key, for RocksDB to ingest above `older_rows`. Returns the file's size.
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,
-                                      std::string_view state_record);
+                                      std::string_view state_record, bool starts_generation);
 
 // Writes and syncs the rows file of an empty buffer. Returns the file's size.
 Result<std::uint64_t> write_state_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,

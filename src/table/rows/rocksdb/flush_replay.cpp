@@ -51,7 +51,9 @@ Result<void> append_state_table(const rocksdb::Options& options, const fs::path&
   if (!is_in_history) std::from_chars(name.data(), name.data() + name.size(), table.file_number);
   const auto properties = reader.GetTableProperties();
   table.is_flush = properties->user_collected_properties.contains("rocksdb.external_sst_file.version");
-  table.starts_generation = is_in_history || properties->num_entries > 1 || properties->num_range_deletions > 0;
+  table.starts_generation = is_in_history ||
+                            properties->user_collected_properties.contains(kStartsGenerationProperty) ||
+                            properties->num_entries > 1 || properties->num_range_deletions > 0;
   tables.push_back(std::move(table));
   return {};
 }
@@ -115,8 +117,8 @@ Result<void> complete_trial(const rocksdb::Options& options, const fs::path& tri
   Result<StateRecord> record = read_state_record(database);
   RETURN_IF_ERROR(record);
   const std::uint64_t max_file_number = find_max_file_number(database);
-  // A table with only a state record starts a generation if its buffer changed no stored row. It may instead follow a
-  // missing table, which only the number of flushes up to the durable record rules out.
+  // An earlier release's table with only a state record starts a generation if its buffer changed no stored row. It may
+  // instead follow a missing table, which only the number of flushes up to the durable record rules out.
   bool may_lack_generation = false;
   for (const StateTable& table : tables) {
     if (!table.is_flush || !is_later_state(table, *record, max_file_number)) continue;

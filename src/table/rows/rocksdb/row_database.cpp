@@ -271,7 +271,8 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
 
   const std::string record = encode_state_record(
       {state.generation, state.version, deleted_bytes, state.metadata, state.ingestion_count, state.ingested_version});
-  const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, deletions, *state.newest_rows, record);
+  const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, deletions, *state.newest_rows, record,
+                                          /*starts_generation=*/!buffer.is_empty());
   const auto versions_bytes = versions_task.get();
   RETURN_IF_ERROR(rows_bytes);
   RETURN_IF_ERROR(versions_bytes);
