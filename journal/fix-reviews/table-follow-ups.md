@@ -24,7 +24,7 @@ truncated. It was slightly weaker: the truncation hid what the first recovery di
 
 ## Leads
 
-- The guard for a table that a compaction deletes during its repair was only read. It still has no test.
+- The guard for a table that a compaction deletes during its repair was only read. `DeletedTableTest` now covers it.
 - Each failed append keeps one open file until the retention passes it. The limit on open files was not tested.
-- A scrub accepts the first replica that agrees, so it would confirm rows that 0.3.0 revived on one replica and then copied to a second.
+- A scrub accepts the first replica that agrees, so it would confirm rows that 0.3.0 revived on one replica and then copied to a second. [Partly fixable](../bugs/copy-inherits-unscrubbed-rows.md).
 - While a range stays disputed after the upgrade, every later background scrub of that server runs at full speed.
