@@ -19,3 +19,6 @@ again requires the deletion alone to free all three disks.
 
 **Failed attempt.** The release of the reserve also raised the horizon to the newest write, so that the flushes could omit their history at once. That test's
 deletion was still not flushed, and open snapshots would have ended early, so the change was undone.
+
+**It breaks a promise.** The runbook offers clearing rows as a remedy for a full disk. Deleting the covered tables before the flush was considered and not built: after a crash the store would
+open at its earlier version without those rows, and serve that. The other two remedies work.

@@ -18,3 +18,7 @@ a failed or partial open now also remove what the replay would use: the history,
 **Open.** If a lost record is that of a merge, and the history no longer has its inputs, the store stays closed and keeps its files
 (`FlushReplayTest.ExpectedFailureOpensAfterLostCompactionWithoutHistory`). No table shows whether a merge had finished, or which inputs it replaced. A wrong guess would omit
 rows or count deltas twice.
+
+**No safe fix exists for these files.** Without a manifest and the history, nothing lists the outputs of a merge. Take a store whose merge wrote three tables and which has also lost the
+middle one, and a store that never had the rows of that table. Gaps in the file numbers are normal, and the remaining tables need not differ. To open the second store is therefore to serve the
+first with rows missing, and a missing table is a fault that the store must detect. Only a third copy of the manifest would help, and the same damage can reach that.

@@ -20,3 +20,8 @@ and keeps all files. Another replica rebuilds the store; without one, its shards
 | Rebuild a lost footer from intact metadata blocks | Covers only that damage, and needs a parser for RocksDB's internal block layout |
 
 **Test.** `DamagedTableTest.ExpectedFailureOpensWithoutTailAndItsCopy`, which removes the history.
+
+**No safe fix exists for these files.** A flushed table's tail has the only range tombstones of that flush, and the newest list of the ranges that the server holds. Take two stores with
+the same history, except that the last flush of one also cleared a range. Their data blocks are equal, so all that remains is equal, except for a hash in `SEQUENCE` that does not
+cover the tombstones. A store that opens either serves the cleared rows in one case or omits live ones in the other. A merged table's tail can hold such tombstones too. A third copy of the
+state record would pass the test and leave that ambiguity. One intact replica, the log or a backup restores the rows.

@@ -30,3 +30,6 @@ It was not kept: the gain is below the difference between equal runs, and it mul
 | Read the keys from the log | The log has no index of keys, so each read would scan what the replay scans once |
 | Flush every 5 s | Only shortens the wait. Under a light load, pins would reach their limit of 8,192 flushes after 11 hours instead of 68 |
 | Flush the rows before acknowledging a commit | Puts a table file on the path of every commit |
+
+**It breaks no promise.** P5 covers the reads during an election, in which the table servers keep running. The manual tolerates one replica of a shard being down, and says that snapshot reads
+can wait after all machines restart. Each such read is right, or fails at its timeout with a retryable error.
