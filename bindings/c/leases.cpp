@@ -16,7 +16,12 @@ tillerkv_future* tillerkv_open_lease(tillerkv_handle database, tillerkv_bytes na
   return start_operation<Database>(database, [&](const Database& object) {
     // The database would keep renewing a lease that the caller never receives.
     const Handover handover{convert, [](const OwnerLease& lease) { std::ignore = lease.close(); }};
-    return ignore_cancellation(wrap_future(object.open_lease(parse_bytes(name), parsed), handover));
+    // The future ignores a cancellation, and requests the stop only when it is freed.
+    const std::shared_ptr<std::stop_source> stop_source(new std::stop_source, [](std::stop_source* source) {
+      std::unique_ptr<std::stop_source>(source)->request_stop();
+    });
+    parsed.stop_token = stop_source->get_token();
+    return set_cancellation(wrap_future(object.open_lease(parse_bytes(name), parsed), handover), [stop_source] {});
   });
 }
 

@@ -51,8 +51,9 @@ tillerkv_future* tillerkv_take_message(tillerkv_handle consumer, tillerkv_handle
 }
 
 tillerkv_future* tillerkv_release_claim(tillerkv_handle consumer, tillerkv_bytes claim) {
-  return start_operation<QueueConsumer>(
-      consumer, [&](const QueueConsumer& object) { return wrap_future(object.release_claim(parse_bytes(claim))); });
+  return start_operation<QueueConsumer>(consumer, [&](const QueueConsumer& object) {
+    return set_cancellation(wrap_future(object.release_claim(parse_bytes(claim))), [object] { object.stop_claims(); });
+  });
 }
 
 }  // extern "C"

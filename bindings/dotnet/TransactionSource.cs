@@ -85,8 +85,9 @@ public abstract class TransactionSource
             var claims = await tillerkv_claim_messages(consumer)
                 .TakeResultAsync(result => result.Elements.CopyByteStrings(), cancellationToken).ConfigureAwait(false);
             if (claims.Length == 0) break;
-            await Task.WhenAll(claims.Select(claim => HandleClaim(consumer, claim, handler, options.Timeout)))
-                .ConfigureAwait(false);
+            var calls = claims.Select(
+                claim => HandleClaim(consumer, claim, handler, options.Timeout, cancellationToken));
+            await Task.WhenAll(calls).ConfigureAwait(false);
         }
         cancellationToken.ThrowIfCancellationRequested();
     }
@@ -192,7 +193,8 @@ public abstract class TransactionSource
     }
 
     private async Task HandleClaim(
-        NativeHandle consumer, byte[] claim, Func<Transaction, Message, Task> handler, TimeSpan? timeout)
+        NativeHandle consumer, byte[] claim, Func<Transaction, Message, Task> handler, TimeSpan? timeout,
+        CancellationToken cancellationToken)
     {
         async Task<bool> CallHandler(Transaction tx)
         {
@@ -211,7 +213,7 @@ public abstract class TransactionSource
             {
                 ProcessExit.LogError("a handler of ConsumeAsync failed", error);
             }
-            await tillerkv_release_claim(consumer, claim).TakeNumberAsync(CancellationToken.None).ConfigureAwait(false);
+            await tillerkv_release_claim(consumer, claim).TakeNumberAsync(cancellationToken).ConfigureAwait(false);
         }
     }
 

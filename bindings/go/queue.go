@@ -80,7 +80,7 @@ func (s *source) Consume(ctx context.Context, queue []byte, handler Handler, opt
 		}
 		results := make(chan error)
 		for _, claim := range claims {
-			go s.handleClaim(consumer, claim, handler, timeout, results)
+			go s.handleClaim(ctx, consumer, claim, handler, timeout, results)
 		}
 		for range claims {
 			if claimError := <-results; claimError != nil {
@@ -99,7 +99,10 @@ var getMessages = convertEach(func(native C.tillerkv_message) Message {
 })
 
 // handleClaim sends one value to results, also if handler panics or ends the goroutine.
-func (s *source) handleClaim(consumer *handle, claim []byte, handler Handler, timeout time.Duration, results chan<- error) {
+func (s *source) handleClaim(
+	consumeContext context.Context, consumer *handle, claim []byte, handler Handler, timeout time.Duration,
+	results chan<- error,
+) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	err := errors.New("it called runtime.Goexit")
@@ -108,7 +111,7 @@ func (s *source) handleClaim(consumer *handle, claim []byte, handler Handler, ti
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
-		results <- releaseFailedClaim(consumer, claim, err)
+		results <- releaseFailedClaim(consumeContext, consumer, claim, err)
 	}()
 	err = s.Run(ctx, func(tx *Transaction) error {
 		messages, err := awaitRead(ctx, tx.handle, getMessages, func() future {
@@ -121,14 +124,13 @@ func (s *source) handleClaim(consumer *handle, claim []byte, handler Handler, ti
 	})
 }
 
-func releaseFailedClaim(consumer *handle, claim []byte, err error) error {
+func releaseFailedClaim(ctx context.Context, consumer *handle, claim []byte, err error) error {
 	if err == nil {
 		return nil
 	}
 	if !errors.Is(err, ErrClosed) {
 		log.Printf("tillerkv: a handler of Consume failed: %q", err)
 	}
-	return callWithoutResult(context.Background(), consumer, func() future {
-		return C.tillerkv_release_claim(consumer.id, viewBytes(claim))
-	})
+	_, err = awaitResult(ctx, needsCancellation, C.tillerkv_release_claim(consumer.id, viewBytes(claim)), getNumber)
+	return err
 }

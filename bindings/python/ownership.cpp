@@ -40,12 +40,13 @@ void define_lease(py::module_& module) {
            [](const OwnerLease& lease, double timeout) { return wrap_future(lease.close(parse_timeout(timeout))); });
   module.def("open_lease", [](const Database& database, py::handle name, double ttl, py::handle value, bool is_manual,
                               double timeout) {
-    return start_opening([&](const std::stop_token& /*stop_token*/) {
+    return start_opening([&](const std::stop_token& stop_token) {
       return database.open_lease(parse_bytes(name, "name"),
                                  {.ttl = parse_timeout(ttl, "ttl"),
                                   .value = std::string(parse_bytes(value, "value")),
                                   .renew = is_manual ? LeaseRenewal::manual : LeaseRenewal::automatic,
-                                  .timeout = parse_timeout(timeout)});
+                                  .timeout = parse_timeout(timeout),
+                                  .stop_token = stop_token});
     });
   });
   module.def("revoke_lease", [](const Database& database, py::handle lease_id, double timeout) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "tillerkv/reader.h"
@@ -29,6 +30,9 @@ struct LeaseOptions {
   LeaseRenewal renew = LeaseRenewal::automatic;
   // Bounds open_lease.
   Timeout timeout = kDefaultTimeout;
+  // After a stop request, open_lease ends no lease that was opened later. It may still succeed, or fails with
+  // `cancelled`.
+  detail::OptionMember<std::stop_token> stop_token = {};
 };
 
 struct ListSessionsOptions {

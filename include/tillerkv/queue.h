@@ -56,7 +56,8 @@ class QueueConsumer {
   QueueConsumer(const Database& database, std::string_view queue, const ConsumeOptions& options);
   QueueConsumer(const Session& session, std::string_view queue, const ConsumeOptions& options);
 
-  // Waits for messages that are due. Yields nothing after stop_claims, or once the source is closed.
+  // Waits for messages that are due. Yields nothing after stop_claims, once the source is closed, or once the last
+  // copy of this object is destroyed.
   Future<std::vector<std::string>> claim_messages() const;
   // Removes the message in `transaction`. Yields nothing if it has been replaced, cancelled, released or claimed again.
   Future<std::optional<QueueMessage>> take_message(const Transaction& transaction, std::string_view claim) const;

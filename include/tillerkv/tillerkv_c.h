@@ -370,6 +370,7 @@ tillerkv_future* tillerkv_create_consumer(tillerkv_handle source, tillerkv_bytes
 tillerkv_future* tillerkv_claim_messages(tillerkv_handle consumer);
 // Yields one tillerkv_message, or none if the claim is outdated.
 tillerkv_future* tillerkv_take_message(tillerkv_handle consumer, tillerkv_handle transaction, tillerkv_bytes claim);
+// Waits through outages. A cancellation stops the consumer, and ends that wait within the default timeout.
 tillerkv_future* tillerkv_release_claim(tillerkv_handle consumer, tillerkv_bytes claim);
 
 // Change feeds

@@ -70,7 +70,7 @@ def convert_result(method, result):
     if method in ("get_range", "read_page"):
         return [tuple(row) for row in result]
     if method == "iterate_range":
-        return itertools.chain.from_iterable(iter(result.read_page, []))
+        return RowIterator(result)
     if method == "read":
         return result[0], [convert_result("get_range", rows) for rows in result[1]]
     return tuple(result) if method == "get_prefix_range" else result
@@ -90,6 +90,24 @@ class RangeIterator:
 
     def read_page(self):
         """Returns some of the next rows, or none at the end."""
+
+
+class RowIterator:
+    """Unlike a generator, it asks the driver again after an error."""
+
+    def __init__(self, pages):
+        self._pages = pages
+        self._rows = iter(())
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self._rows, None) or self._read_page()
+
+    def _read_page(self):
+        self._rows = iter(self._pages.read_page())
+        return next(self._rows)
 
 
 class RemoteObject:

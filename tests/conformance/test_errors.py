@@ -121,3 +121,18 @@ def test_closed_database_refuses_calls(db):
     db.close()
     with pytest.raises(tillerkv.ClosedError):
         db.run(lambda tx: tx.get(b"key"))
+
+
+def test_failed_iterator_never_ends_normally(connect, unused_address):
+    tx = connect(unused_address).begin(timeout=0.05)
+    rows = tx.iterate_range(b"a", b"z")
+    for _ in range(3):
+        with pytest.raises(tillerkv.UnavailableError):
+            next(rows)
+
+
+def test_error_of_a_lease_close_is_not_retryable(db, shared_cluster, client_id):
+    lease = db.open_lease(client_id, ttl=60.0)
+    with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(tillerkv.Error) as raised:
+        lease.close(0.05)
+    assert not raised.value.is_retryable

@@ -111,6 +111,24 @@ internal sealed class Scenarios(string addresses)
         await db.CloseAsync(TimeSpan.Zero);
     }
 
+    // A test pauses the servers after the first line of output, so that the release of the claim fails.
+    public async Task CancelConsumerDuringOutage()
+    {
+        using var cancellation = new CancellationTokenSource();
+        await db.RunAsync(tx => tx.Enqueue("mail", "gift"));
+        async Task CancelAndFail(Transaction tx, Message message)
+        {
+            Console.WriteLine();
+            await Task.Run(Console.ReadLine);
+            await cancellation.CancelAsync();
+            throw new KeyNotFoundException();
+        }
+        var options = new ConsumeOptions { Timeout = TimeSpan.FromSeconds(2) };
+        await ExpectError<OperationCanceledException>(
+            () => new(db.ConsumeAsync("mail", CancelAndFail, options, cancellation.Token)));
+        await db.CloseAsync(TimeSpan.Zero);
+    }
+
     public async Task ContinueAfterIteratorErrors()
     {
         async Task ExpectRepeatedError<T>(IAsyncEnumerable<T> elements)

@@ -55,14 +55,23 @@ def test_applies_exactly_the_valid_calls_and_reports_nothing(db, run_scenario, n
     assert (run_scenario(name).stderr, read_count(db)) == ("", expected_count)
 
 
-def test_failed_disposal_keeps_the_exception_of_its_block(shared_cluster):
-    command = [*get_dotnet_command("Scenarios"), shared_cluster.addresses, "FailInsideBlocks"]
-    pipe = subprocess.PIPE
+def run_during_outage(cluster, name):
+    """Pauses the nodes after the scenario's first line of output, and returns its standard error."""
+    command, pipe = [*get_dotnet_command("Scenarios"), cluster.addresses, name], subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:
         process.stdout.readline()
-        with shared_cluster.pause_servers(shared_cluster.node_addresses):
+        with cluster.pause_servers(cluster.node_addresses):
             _, errors = process.communicate("\n", TIMEOUT_SECONDS)
-    assert process.returncode == 0 and "the disposal of a lease failed" in errors, errors
+    assert process.returncode == 0, errors
+    return errors
+
+
+def test_failed_disposal_keeps_the_exception_of_its_block(shared_cluster):
+    assert "the disposal of a lease failed" in run_during_outage(shared_cluster, "FailInsideBlocks")
+
+
+def test_cancelled_consumer_ends_during_an_outage(db, shared_cluster):
+    assert "a handler of ConsumeAsync failed" in run_during_outage(shared_cluster, "CancelConsumerDuringOutage")
 
 
 def test_unawaited_read_fails_the_run(run_scenario, unused_address):

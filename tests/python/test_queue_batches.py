@@ -240,3 +240,16 @@ def test_handler_that_always_times_out_is_called_twice_for_each_attempt(db, shar
     # A run that times out before its handler starts causes further calls.
     assert attempt_counts.count(1) >= 2 and attempt_counts.count(2) >= 2 and max(attempt_counts) == 2
     assert len(read_values(db, b"mail/dead")) == 1
+
+
+def test_handler_that_awaits_a_cancelled_future_fails_only_its_message(db, shared_cluster, caplog):
+    async def await_cancelled_future(tx, message):
+        if message.value == b"poison":
+            (future := asyncio.Future()).cancel()
+            await future
+        log_message(tx, message)
+
+    db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"poison", b"1")])
+    drain_queue(db, shared_cluster, b"mail", await_cancelled_future, max_attempts=1)
+    assert (read_values(db, b"log/"), len(read_values(db, b"mail/dead"))) == ([b"1"], 1)
+    assert "CancelledError" in caplog.text

@@ -106,7 +106,7 @@ class WorkScope:
     ) -> None:
         """Fails `transaction` unless `work` soon releases it without an error, as it does after a cancellation."""
         tasks, past_handles, is_held = set[Any](), set[_WorkReference](), True
-        has_uncancelled_holder = _is_held_by(transaction, itertools.filterfalse(_is_cancelling, work))
+        has_uncancelled_holder = _is_held_by(transaction, itertools.filterfalse(is_cancelling, work))
         try:
             for _ in range(_MAX_CLEANUP_ITERATIONS):
                 tasks.update(task for task in work if isinstance(task, asyncio.Task))
@@ -192,7 +192,7 @@ def _is_pending(work: Any) -> bool:
     return not work.cancelled()
 
 
-def _is_cancelling(work: Any) -> bool:
+def is_cancelling(work: Any) -> bool:
     return isinstance(work, asyncio.Task) and work.cancelling() > 0
 
 

@@ -539,6 +539,8 @@ class _TransactionSource(_common.SourceBase):
             except (asyncio.CancelledError, KeyboardInterrupt) as error:
                 if isinstance(error, KeyboardInterrupt) or task and task.cancelling() > cancel_count:
                     consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
+                elif not _pending_work.is_cancelling(asyncio.current_task()):
+                    raise RuntimeError("the handler raised CancelledError, but its task was not cancelled") from error
                 raise
 
         async def handle_claim(claim: bytes) -> None:

@@ -44,8 +44,15 @@ void add_key_conflict(const Transaction& transaction, const std::string& key) {
 struct QueueConsumer::State {
   using StopCallback = std::stop_callback<std::function<void()>>;
 
-  ~State() { stop_source.request_stop(); }
-
+  // Returns the pointer that the copies of a QueueConsumer share. Their end stops a claim, which would keep the source
+  // open.
+  static std::shared_ptr<State> create_handle(std::shared_ptr<State> state) {
+    state->self = state;
+    State* const pointer = state.get();
+    return {pointer, [state = std::move(state)](State* /*pointer*/) mutable {
+              std::exchange(state, nullptr)->stop_source.request_stop();
+            }};
+  }
   static State& get_state(const QueueConsumer& consumer) { return *consumer.state_; }
   template <typename Function>
   auto run_function(Function& function) const {
@@ -72,6 +79,7 @@ struct QueueConsumer::State {
       core, queue, QueueClaims::Options{options.max_attempts, stop_source.get_token(), read_system_clock});
   const QueueRows& rows = claims->get_rows();
   std::optional<client::QueueSweeper> sweeper{};  // Absent while a call of claim_messages uses it.
+  std::weak_ptr<State> self{};                    // Unlike a handle, it does not delay the stop.
   bool has_started = false;
   std::atomic<bool> is_fenced = false;
   // Each callback has its own references, because its effects may destroy this object.
@@ -212,12 +220,12 @@ Result<std::chrono::system_clock::time_point> convert_delivery_time(double unix_
 }
 
 QueueConsumer::QueueConsumer(const Database& database, std::string_view queue, const ConsumeOptions& options)
-    : state_(new State{database, std::string(queue), options}) {}
+    : state_(State::create_handle(std::shared_ptr<State>(new State{database, std::string(queue), options}))) {}
 
 QueueConsumer::QueueConsumer(const Session& session, std::string_view queue, const ConsumeOptions& options)
-    : state_(new State{session, std::string(queue), options}) {
+    : state_(State::create_handle(std::shared_ptr<State>(new State{session, std::string(queue), options}))) {
   session.wait_until_fenced({Timeout::max(), state_->stop_source.get_token()})
-      .then([weak_state = std::weak_ptr(state_)](const Result<void>& result) {
+      .then([weak_state = state_->self](const Result<void>& result) {
         const std::shared_ptr<State> state = weak_state.lock();
         if (!state || (!result && result.error().code != ErrorCode::closed)) return;
         state->is_fenced = result.has_value();
@@ -236,7 +244,7 @@ Future<std::vector<std::string>> QueueConsumer::claim_messages() const {
   }
   // On the loop, a close cannot come between the commit of the claims and their release.
   return state_->core->start_operation<Keys>(
-      [state = state_](Promise<Keys> promise) {
+      [state = state_->self.lock()](Promise<Keys> promise) {
         State::claim_messages(state).then(
             [promise = std::move(promise)](Result<Keys> keys) { promise.set_result(std::move(keys)); });
       },

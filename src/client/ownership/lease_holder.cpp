@@ -31,6 +31,11 @@ Future<OwnerLease> LeaseHolder::open_lease(std::string name, LeaseOptions option
   renewer_.add_lease(token, options.ttl);
   Result<proto::Message> reply = make_error(ErrorCode::conflict, "");
   while (!reply && reply.error().code == ErrorCode::conflict) {
+    // A newer snapshot_version would let an abandoned call end its successor's lease.
+    if (options.stop_token.stop_requested()) {
+      reply = make_error(ErrorCode::cancelled, "open_lease was cancelled");
+      break;
+    }
     request.set_snapshot_version(core_.get_dispatcher().get_known_version());
     reply = co_await send_request(core, message, deadline);
   }

@@ -218,6 +218,17 @@ TEST_F(CommitTest, CloseEndsQueuedRunsAndReportsSentCommitAsUnknown) {
   EXPECT_THAT(commit_write(database), HasError(ErrorCode::closed, false));
 }
 
+TEST_F(CommitTest, StoppedOpeningOfLeaseIsNotRepeatedAfterConflict) {
+  std::stop_source stop_source;
+  const auto count_openings = [&] { return std::ranges::count(first.commits, Request::OPEN_LEASE, &Request::kind); };
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true, /*count=*/100);
+  Future<OwnerLease> opening = database.open_lease("engine", {.stop_token = stop_source.get_token()});
+  ASSERT_TRUE(scheduler.run_until([&] { return count_openings() == 2; }, 1s));
+  stop_source.request_stop();
+  EXPECT_THAT(wait_for(std::move(opening)), HasError(ErrorCode::cancelled, false));
+  EXPECT_EQ(count_openings(), 2);
+}
+
 TEST_F(CommitTest, FailedGetOutcomeIsNotRetryable) {
   first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
   EXPECT_THAT(wait_for(database.get_outcome("id", 1, 1s)), HasError(ErrorCode::no_leader, false));

@@ -27,6 +27,15 @@ TEST_P(QueueErrorTest, ClaimIsRepeatedUntilErrorEnds) {
   EXPECT_THAT(wait_for(std::move(claims)).value(), testing::SizeIs(1));
 }
 
+TEST_F(QueueErrorTest, DestructionOfLastCopyEndsPendingClaim) {
+  std::optional<QueueConsumer> copy = QueueConsumer(database, "mail", {});
+  Future<std::vector<std::string>> claims = QueueConsumer(*copy).claim_messages();
+  scheduler.run_for(1s);
+  ASSERT_FALSE(claims.await_ready());
+  copy.reset();
+  EXPECT_EQ(wait_for(std::move(claims)), std::vector<std::string>());
+}
+
 TEST_F(QueueErrorTest, FailedFirstReadOfWatchIsRepeated) {
   Future<std::vector<std::string>> claims = consumer.claim_messages();
   // The reads of the claim and of the first row.
