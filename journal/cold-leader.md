@@ -52,11 +52,10 @@ A lookup now follows one more pointer. In four alternating runs of `leader_pipel
 - **One request for many claims** would save work on the nodes, but not the 15 µs that the three table servers together spend on applying, subscribing and reading for each session.
 - **Counting the TTL from the contact clock's reading at a renewal** would end a lease about 50 ms sooner, but takes that time from a healthy lease's margin.
 
-## Still open: a leader that is saturated
+## A leader that is saturated
 
 At 0.4.0, on one 32-core machine at a load average of 130 to 190, `bench.failover --cached-sessions --owner-leases` killed the leader and both standbys.
 With 10 nodes, 200,000 actors and 10,000 commits/s, six takeovers took 3.2 to 9.6 s, against 2.7 to 8.4 s for 0.3.0 in alternating runs. With 16 nodes, 400,000 actors
 and 15,000 commits/s, which exceeded that machine before the faults, four took 6.2 to 25.0 s. No call failed, no healthy lease ended, and the data passed verification.
 
-Claims get a fifth of a saturated leader's decisions, which `ExpectedFailureTakeoverIsPromptWhileCommitsSaturateLeader` shows on limited links.
-A larger share would delay the surviving actors instead, and was not tried.
+[The fix](bugs/saturated-leader-delays-takeover.md) gives overdue claims half of the capacity, and keeps the backlog of commits out of the log.

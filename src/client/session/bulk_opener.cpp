@@ -4,6 +4,7 @@
 
 #include "client/session/session_opening.h"
 #include "client/session/session_services.h"
+#include "protocol/activation.h"
 
 namespace tillerkv::client {
 namespace {
@@ -33,7 +34,7 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
       valid = make_error(ErrorCode::timeout, "the timeout of open_sessions expired before this opening started");
     }
     if (!valid) return add_result(request, std::unexpected(classify_unapplied_error(std::move(valid.error()))));
-    ++opener.opening_count_;
+    opener.start_times_.insert(opener.start_times_.end(), opener.step_time_);
     auto finish_opening = [this, self = shared_from_this(), &opener, &request,
                            start_time = opener.step_time_](Result<Session> result) {
       opener.finish_opening(start_time, result.has_value());
@@ -86,13 +87,13 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
 
 void BulkOpener::add_call(std::shared_ptr<Call> call) {
   core_.get_delays().schedule_task(call->get_deadline(), [this] { schedule_step(); });
-  if (calls_.empty() && opening_count_ == 0) window_ = {};
+  if (calls_.empty() && start_times_.empty()) window_ = {};
   calls_.push_back(std::move(call));
   schedule_step();
 }
 
 void BulkOpener::finish_opening(Instant start_time, bool is_successful) {
-  --opening_count_;
+  start_times_.erase(start_times_.find(start_time));
   if (core_.is_closed()) return;
   if (is_successful) window_.record_opening(core_.get_loop().get_time() - start_time, get_node_count());
   schedule_step();
@@ -106,20 +107,31 @@ void BulkOpener::schedule_step() {
   });
 }
 
-void BulkOpener::start_openings() {
-  step_time_ = core_.get_loop().get_time();
+std::size_t BulkOpener::get_window_size() const {
   // An engine that is still starting gets the whole initial window of the cluster. Either it starts alone, or the
   // others have no commits either.
   const bool is_starting = core_.get_counters().commit_attempt_count == 0;
-  const std::size_t window_size = window_.get_size(is_starting ? 1 : get_node_count());
+  const std::size_t size = window_.get_size(is_starting ? 1 : get_node_count());
+  const bool is_overdue = !start_times_.empty() && step_time_ >= *start_times_.begin() + kActivationOverdueDelay;
+  return is_overdue ? std::max(size, OpeningWindow::get_overdue_size(get_node_count())) : size;
+}
+
+void BulkOpener::start_openings() {
+  step_time_ = core_.get_loop().get_time();
+  const std::size_t window_size = get_window_size();
   std::size_t started_count = 0;
   for (auto position = calls_.begin(); position != calls_.end();) {
     Call& call = **position;
-    while (call.has_unstarted_requests() && (opening_count_ < window_size || call.get_deadline() <= step_time_)) {
+    while (call.has_unstarted_requests() && (start_times_.size() < window_size || call.get_deadline() <= step_time_)) {
       if (++started_count > kOpeningsPerStep) return schedule_step();
       call.start_opening(*this);
     }
     position = call.has_unstarted_requests() ? std::next(position) : calls_.erase(position);
+  }
+  core_.get_delays().cancel_task(overdue_task_);
+  if (calls_.empty()) return;
+  if (const Instant overdue_time = *start_times_.begin() + kActivationOverdueDelay; overdue_time > step_time_) {
+    overdue_task_ = core_.get_delays().schedule_task(overdue_time, [this] { schedule_step(); });
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <set>
 
 #include "client/client_core.h"
 #include "client/session/opening_window.h"
@@ -23,14 +24,16 @@ class BulkOpener {
   std::size_t get_node_count() const { return core_.get_dispatcher().get_connections().get_address_count(); }
   // `is_successful` excludes the refusals, which load no cache, from the measured latency.
   void finish_opening(Instant start_time, bool is_successful);
+  std::size_t get_window_size() const;
   void schedule_step();
   void start_openings();
 
   ClientCore& core_;
   std::list<std::shared_ptr<Call>> calls_;  // They have requests that have not started.
-  std::size_t opening_count_ = 0;           // Until their caches are loaded.
+  std::multiset<Instant> start_times_;      // Of the openings in progress, until their caches are loaded.
   OpeningWindow window_;
   Instant step_time_{};
+  DelayQueue::Handle overdue_task_;
   bool is_step_scheduled_ = false;
 };
 

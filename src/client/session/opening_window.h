@@ -17,6 +17,9 @@ class OpeningWindow {
     return std::clamp(std::max(size_, kMinClusterSize / node_count), kMinSize, kMaxSize);
   }
 
+  // The least size while openings are overdue.
+  static std::size_t get_overdue_size(std::size_t node_count) { return kOverdueClusterSize / node_count; }
+
   void record_opening(Duration latency, std::size_t node_count) {
     round_latency_sum_ += latency;
     const std::size_t size = get_size(node_count);
@@ -32,8 +35,10 @@ class OpeningWindow {
  private:
   // A fifth of all requests in flight when commits use up the default credits, whichever queue is the longest.
   static constexpr std::size_t kMinClusterSize = 4096;
+  // Half of them.
+  static constexpr std::size_t kOverdueClusterSize = 16'384;
   static constexpr std::size_t kMinSize = 16;
-  // An open_session waits behind at most this many cache loads.
+  // An open_session waits behind at most this many cache loads, unless they are overdue.
   static constexpr std::size_t kMaxSize = 2048;
   // To the lowest mean latency of a round. It is also the growth in a round without queues.
   static constexpr double kTargetLatencyRatio = 2;

@@ -1,6 +1,4 @@
 // A leader that has cached no client row, because its predecessor failed together with both standbys.
-#include <gtest/gtest-spi.h>
-
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/owner_lease_fixture.h"
 
@@ -63,8 +61,7 @@ TEST_F(ColdLeaderTest, PreloadNeedsFewRoundTrips) {
   EXPECT_GE(probe_counts["client_row_preloaded"], kSessionCount);
 }
 
-// Expected to fail: if the surviving actors saturate the new leader, the claims get a small part of its capacity.
-TEST_F(ColdLeaderTest, ExpectedFailureTakeoverIsPromptWhileCommitsSaturateLeader) {
+TEST_F(ColdLeaderTest, TakeoverIsPromptWhileCommitsSaturateLeader) {
   constexpr int kWriterCount = 800;
   open_sessions_and_fail_over(/*session_count=*/10, /*preload_delay=*/1s);
   for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
@@ -97,7 +94,29 @@ TEST_F(ColdLeaderTest, ExpectedFailureTakeoverIsPromptWhileCommitsSaturateLeader
 
   is_stopped = true;
   for (Future<void>& writer : writers) require_value(wait_for(std::move(writer)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(takeover_ms, 10'000), "takeover_ms");
+  EXPECT_LT(takeover_ms, 10'000);
+}
+
+// Each step of a takeover, such as a listing of the leases, waits for the appends in flight.
+TEST_F(ColdLeaderTest, BacklogOfCommitsWaitsOutsideLog) {
+  constexpr int kCommitCount = 1500;
+  start_nodes();
+  const Engine& engine = start_engine(get_follower());
+  for (const Machine& table : get_cluster().get_tables()) {
+    for (const Machine& node : get_cluster().get_nodes()) get_network().set_bandwidth(node.address, table.address, 1e6);
+  }
+  std::vector<Future<Version>> commits;
+  commits.reserve(kCommitCount);
+  for (int index = 0; index < kCommitCount; ++index) {
+    commits.push_back(set_value(engine.database, std::to_string(index), std::string(4000, 'v')));
+  }
+  run_for(1s);
+  const Duration start_time = get_time();
+
+  EXPECT_EQ(count_live_leases(engine), 1);
+
+  EXPECT_LT(to_milliseconds(get_time() - start_time), 1500);
+  for (Future<Version>& commit : commits) require_value(wait_for(std::move(commit)));
 }
 
 }  // namespace

@@ -377,5 +377,28 @@ TEST(ActivationQueueTest, GivesFifthOfDecisionsToBacklogWithUrgentOpeningsFirst)
   EXPECT_EQ(counts[Request::OPEN_SESSION], 10);
 }
 
+TEST(ActivationQueueTest, OverdueOpeningsGetHalfOfDecisionsOrBytes) {
+  for (const auto& [commit_bytes, expected_commit_count] : {std::pair(100, 5000), std::pair(4000, 600)}) {
+    const std::string mutations(commit_bytes, 'm');
+    ActivationQueue activations;
+    std::deque<PendingRequest> queue;
+    for (int index = 0; index < 10'000; ++index) {
+      queue.push_back({.request = {.mutations = mutations}});
+      PendingRequest opening{.request = {.kind = Request::OPEN_SESSION_IN_BULK}};
+      ASSERT_TRUE(activations.try_hold_request(opening));
+    }
+    activations.start_batch(Instant(1s));
+    activations.start_batch(Instant(1s) + kActivationOverdueDelay);
+
+    int commit_count = 0;
+    for (int index = 0; index < 10'000; ++index, queue.pop_front()) {
+      activations.release_requests(queue);
+      commit_count += queue.front().request.kind == Request::COMMIT;
+    }
+
+    EXPECT_NEAR(commit_count, expected_commit_count, 64);
+  }
+}
+
 }  // namespace
 }  // namespace tillerkv

@@ -1,0 +1,10 @@
+# Commits that saturated the leader delayed the takeover of actors
+
+- **Found by:** A model, in a [run on 46 machines](../cold-leader.md) (model-labelled).
+- **Symptom:** After the loss of the leader and both standbys, the takeover took up to 31 s, and calls timed out.
+- **Cause:** Claims always yielded to commits. They had a fifth of the requests in flight and of the leader's decisions, and far less of its bytes.
+  If the log was the bottleneck, the leader also kept up to 8 MiB in flight there. Each step of a takeover waited for all of it: the end of the lease, two listings, and each round of claims.
+- **Fix:** An opening that has waited 250 ms is overdue. Its client then raises its window to its share of 16,384, which equals the credits of commits, and the leader gives openings half of its decisions and bytes.
+  The leader also has only as many bytes in flight as the log has committed in the last 200 ms, or in its own latency if that is longer, plus 256 KiB.
+- **Test:** `TakeoverIsPromptWhileCommitsSaturateLeader`, `OverdueOpeningsGetHalfOfDecisionsOrBytes` and `BacklogOfCommitsWaitsOutsideLog`. Without the limit, the listing in the last took 3.9 s.
+- **Cost:** During a takeover on a saturated cluster, commits keep half of the capacity instead of four fifths. After an idle period, a burst above 256 KiB needs one more round trip for each doubling. Neither was measured.
