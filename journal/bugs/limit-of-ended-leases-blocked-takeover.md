@@ -7,3 +7,6 @@ Found by a model acting as tester (model-labelled), in the fix for [their memory
 - **Fix.** The limit is 64 MiB, and a static assertion keeps it above the size of all live leases.
 - **Test.** `OwnershipTest.EndedLeasesThatOwnIdsAreLimited`.
 - **Cost.** Ended leases can take twice as much memory.
+
+Ended leases that nobody claims still count, so with over 20 MiB of them, the end of 10,000 leases of the largest size blocks `open_lease`. That breaks no promise: the manual states the limit,
+and `open_session` without a lease and `delete_client` free the space. Any bound has such a case, because an ended lease cannot be dropped without losing the list of its actors.

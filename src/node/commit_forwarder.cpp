@@ -209,6 +209,7 @@ void CommitForwarder::set_route(Sender sender) {
   }
   for (Queue& queue : queues_) queue.window.reset_route();
   sender_ = std::move(sender);
+  if (sender_ && is_safeguard_enabled("resend_renewals")) recent_renewals_.resend_renewals(sender_, loop_.get_time());
   set_limits({});
 }
 
@@ -247,6 +248,9 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
     if (entry->request_class == RequestClass::commit) {
       backlog_model_.add_sample(entry->send_time, now, entry->backlog_count);
     }
+  }
+  if (entry->header.kind == proto::CommitRequest::RENEW_LEASE && !reply.has_error()) {
+    recent_renewals_.add_renewal(entry->channel_id, entry->header, entry->message.encoded_commit(), now);
   }
   if (entry->is_abandoned) return;
   if (is_latency_sample(reply.id())) commit_latency_.add_duration(now - entry->arrival_time);

@@ -9,6 +9,7 @@
 #include "node/backlog_model.h"
 #include "node/outcome_lookup.h"
 #include "node/point_authenticator.h"
+#include "node/recent_renewals.h"
 #include "node/send_window.h"
 #include "node/validation_scheduler.h"
 #include "protocol/channel_server.h"
@@ -123,6 +124,7 @@ class CommitForwarder {
   std::optional<Error> write_error_;
   bool accepts_deletions_ = false;
   BacklogModel backlog_model_;
+  RecentRenewals recent_renewals_;
   Instant transaction_start_time_;  // The last one.
   Instant commit_send_time_;        // The last one in RequestClass::commit.
   proto::Message reply_message_;    // Reused, which saves an allocation for each reply.

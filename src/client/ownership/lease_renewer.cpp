@@ -121,9 +121,12 @@ void LeaseRenewer::open_path(const std::string& address) {
 
 void LeaseRenewer::send_renewal(Path& path, std::uint64_t token, Lease& lease) {
   if (!path.channel->is_open()) return;
+  const Instant now = loop_.get_time();
   if (lease.call_count != nullptr) {
-    lease.sent_call_count = *lease.call_count;
-    if (lease.sent_call_count == lease.confirmed_call_count) return;
+    const std::uint64_t call_count = *lease.call_count;
+    if (std::exchange(lease.sent_call_count, call_count) != call_count) lease.first_send_time = now;
+    // A leader also counts the renewals whose confirmations are lost or late.
+    if (call_count == lease.confirmed_call_count || now - lease.first_send_time >= lease.ttl) return;
   }
   proto::Message message;
   proto::CommitRequest& request = *message.mutable_commit_request();
@@ -131,6 +134,7 @@ void LeaseRenewer::send_renewal(Path& path, std::uint64_t token, Lease& lease) {
   request.set_kind(proto::CommitRequest::RENEW_LEASE);
   request.set_timeout_ms(to_milliseconds(lease.ttl));
   request.mutable_ownership()->set_token(token);
+  request.mutable_ownership()->set_send_time_us(now.time_since_epoch() / 1us);
   path.is_awaiting_confirmation = true;
   path.channel->send_message(message);
 }

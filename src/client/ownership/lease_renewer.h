@@ -26,7 +26,8 @@ class LeaseRenewer {
 
   void set_nodes(const Nodes& nodes) { nodes_ = nodes; }
   void add_lease(std::uint64_t token, Duration ttl);
-  // From now on, renews only until a leader has confirmed the newest value of `call_count`. Null: always renews.
+  // From now on, renews only until a leader has confirmed the newest value of `call_count`, and for at most one TTL.
+  // Null: always renews.
   void require_calls(std::uint64_t token, CallCount call_count);
   void remove_lease(std::uint64_t token) { leases_.erase(token); }
 
@@ -36,6 +37,7 @@ class LeaseRenewer {
     CallCount call_count{};
     std::uint64_t sent_call_count = 0;
     std::uint64_t confirmed_call_count = 0;
+    Instant first_send_time{};  // Of sent_call_count.
   };
   struct Path {
     bool is_working() const { return channel->is_open() && !is_awaiting_confirmation; }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include "leader/ownership/clock_rate_meter.h"
 #include "leader/ownership/contact_clock.h"
 #include "leader/ownership/lease_table.h"
 #include "node.pb.h"
@@ -14,14 +15,15 @@ namespace tillerkv {
 // Decides when one leader proposes the end of an owner lease (O7). No safety depends on it.
 class LeaseExpiry {
  public:
-  // `start_time` is when the leader began to serve.
-  LeaseExpiry(const LeaseTable& leases, Instant start_time) : leases_(leases), start_time_(start_time) {}
+  // `start_time` is when the leader began to serve. `are_renewals_resent`: every node has RecentRenewals.
+  LeaseExpiry(const LeaseTable& leases, Instant start_time, bool are_renewals_resent = true)
+      : leases_(leases), start_time_(start_time), are_renewals_resent_(are_renewals_resent) {}
 
   // Call before any other method, with the last get_silent_leases of the previous leader that this node has received.
   void inherit_silent_leases(const proto::SilentLeases& silent_leases);
   const proto::SilentLeases& get_silent_leases() const { return silent_leases_; }
-  // Call for an OPEN_LEASE too.
-  void renew_lease(std::uint64_t token, Instant now);
+  // Call for an OPEN_LEASE too. `send_time_us` is that of the request.
+  void renew_lease(std::uint64_t token, Instant now, std::uint64_t send_time_us = 0);
   void advance_clock(ContactClock::Step step);
   bool has_expired_leases() const { return !expired_ids_.empty(); }
   // Returns a live lease whose TTL has passed.
@@ -35,11 +37,19 @@ class LeaseExpiry {
     Instant renewal_time;
     Duration counted_duration{};    // Since renewal_time.
     Duration inherited_duration{};  // What earlier leaders counted, until a renewal.
+    Duration successor_duration{};  // The part of it that leaders counted who received no renewal.
     Instant earliest_end_time = Instant::min();
+    bool is_renewed = false;  // At this leader.
+    ClockRateMeter holder_clock{};
   };
+
+  // Returns how much faster this node's clock runs than those of most holders.
+  double compute_median_clock_rate() const;
+  void list_silent_lease(const LeaseTable::Lease& lease, const Countdown& countdown, Instant now);
 
   const LeaseTable& leases_;
   const Instant start_time_;
+  const bool are_renewals_resent_;
   absl::flat_hash_map<std::uint64_t, Countdown> countdowns_;  // By token.
   std::optional<Instant> deferred_begin_;                     // Of the steps that preceded the table's load.
   std::deque<std::uint64_t> expired_ids_;

@@ -100,7 +100,8 @@ void CommitPipeline::end_expired_leases() {
 
 void CommitPipeline::submit_request(PendingRequest&& pending) {
   if (pending.request.kind == Request::RENEW_LEASE) {
-    lease_expiry_.renew_lease(pending.request.ownership->token(), loop_.get_time());
+    lease_expiry_.renew_lease(pending.request.ownership->token(), loop_.get_time(),
+                              pending.request.ownership->send_time_us());
     // The client looks for other paths only while it gets no reply, so a deposed leader must send none.
     validations_.emplace_back(log_.confirm_lease(), HeldReply{pending.origin, {.id = pending.request.id}});
     return;
@@ -374,7 +375,8 @@ void CommitPipeline::handle_commit() {
     batches_.pop_front();
   }
   loader_.schedule_reads();
-  if (waiting_count_ > 0 || !membership_requests_.empty() || lease_expiry_.has_expired_leases()) schedule_batch();
+  if (waiting_count_ > 0 || needs_batch_ || !membership_requests_.empty() || lease_expiry_.has_expired_leases())
+    schedule_batch();
 }
 
 void CommitPipeline::handle_confirmation(std::uint64_t round) {

@@ -200,8 +200,7 @@ TEST_F(OwnerLeaseTest, FastClockOfLeaderEndsOnlyDeadEnginesLease) {
   get_leader().host->set_clock_rate(1);
 }
 
-// Expected to fail: the leader measures its clock's rate against those of most nodes.
-TEST_F(OwnerLeaseTest, ExpectedFailureRenewedLeaseOutlastsFastClocksOfMostNodes) {
+TEST_F(OwnerLeaseTest, RenewedLeaseOutlastsFastClocksOfMostNodes) {
   start_nodes();
   const Engine& reader = start_engine(get_follower());
   for (Machine& node : get_cluster().get_nodes()) node.host->set_clock_rate(3);
@@ -215,8 +214,29 @@ TEST_F(OwnerLeaseTest, ExpectedFailureRenewedLeaseOutlastsFastClocksOfMostNodes)
   run_for(2 * kTtl);
 
   const auto live_count = count_live_leases(reader);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(live_count, 2), "live_count");
+  EXPECT_EQ(live_count, 2);
   for (Machine& node : get_cluster().get_nodes()) node.host->set_clock_rate(1);
+}
+
+TEST_F(OwnerLeaseTest, FastClocksOfAllServersEndOnlyDeadEnginesLease) {
+  start_nodes();
+  const Engine& paused = start_engine(get_follower());
+  const Engine& dead = start_engine(get_follower());
+  // After a step to a rate of 5, a TTL would pass before the next renewal could reveal the rate.
+  for (const double rate : {4, 8}) {
+    for (Machine* machine : get_cluster().get_machines()) machine->host->set_clock_rate(rate);
+    run_for(4s);
+  }
+
+  dead.host->set_paused(true);
+  paused.host->set_paused(true);
+  run_for(kTtl * 3 / 5);
+  paused.host->set_paused(false);
+  run_for(2 * kTtl);
+
+  EXPECT_EQ(count_live_leases(paused), 1);
+  EXPECT_TRUE(is_success(wait_for(start_claim(paused, "actor"))));
+  for (Machine* machine : get_cluster().get_machines()) machine->host->set_clock_rate(1);
 }
 
 TEST_F(OwnerLeaseTest, LeaderThatHearsFewNodesEndsNoLease) {
@@ -277,8 +297,7 @@ TEST_F(OwnerLeaseTest, OnlyDeadEngineLosesLeaseWhileLeadersChangeWithinTtl) {
   EXPECT_EQ(count_live_leases(reader), 2);
 }
 
-// Expected to fail: each leader must itself miss two renewals, because its predecessor may have received one.
-TEST_F(OwnerLeaseTest, ExpectedFailureLeaseExpiresUnderShortLivedLeaders) {
+TEST_F(OwnerLeaseTest, LeaseExpiresUnderShortLivedLeaders) {
   start_nodes(5);
   const Engine& reader = start_engine(get_follower());
   const Engine& dead = start_engine(get_follower());
@@ -294,9 +313,47 @@ TEST_F(OwnerLeaseTest, ExpectedFailureLeaseExpiresUnderShortLivedLeaders) {
   }
 
   const std::ptrdiff_t live_lease_count = count_live_leases(reader);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(live_lease_count, 1), "live_lease_count");
+  EXPECT_EQ(live_lease_count, 1);
   run_for(5s);
   EXPECT_EQ(count_live_leases(reader), 1);
+}
+
+TEST_F(OwnerLeaseTest, RenewalThatLeaderNeverAnnouncedOutlivesIt) {
+  start_nodes(5);
+  const Engine& reader = start_engine(get_follower());
+  const Engine& paused = start_engine(get_follower());
+  run_for(4s);
+  const OwnerLease lease = require_value(wait_for(paused.database.open_lease("paused", {.ttl = 5s})));
+  // The lease of 500 ms would make the engine renew more often.
+  require_value(wait_for(paused.lease.close()));
+  run_for(1500ms);
+  const auto replace_leader = [&] {
+    Machine& leader = get_leader();
+    get_cluster().kill_process(leader);
+    get_cluster().start_process(leader);
+  };
+  paused.host->set_paused(true);
+  run_for(2s);
+  replace_leader();
+  run_for(2500ms);
+  ASSERT_EQ(count_live_leases(reader), 2);
+
+  bool is_confirmed = false;
+  intercept_frames(FrameAction::postpone, [&, leader = get_leader().address](const SimulatedFrame& frame) {
+    is_confirmed |=
+        frame.target_address == paused.host->get_address() && frame.get_type() == proto::Message::kCommitReply;
+    return frame.source_address == leader && frame.get_type() == proto::Message::kAnnouncement;
+  });
+  paused.host->set_paused(false);
+  wait_until([&] { return is_confirmed; });
+  run_for(20ms);
+  paused.host->set_paused(true);
+  replace_leader();
+  run_for(50ms);
+  release_frames();
+  run_for(3s);
+
+  EXPECT_EQ(count_live_leases(reader), 2);
 }
 
 // Expected to fail: a node moves its watches only after a timeout of their stream.
@@ -364,6 +421,22 @@ TEST_F(OwnerLeaseTest, ManualLeaseEndsWhenCallsStop) {
 
   EXPECT_TRUE(is_success(wait_for(std::move(fence))));
   EXPECT_EQ(get_result_name(engine.lease.renew()), "lease_ended");
+}
+
+TEST_F(OwnerLeaseTest, ManualLeaseEndsWhileItsConfirmationsAreLate) {
+  start_nodes();
+  const Engine& reader = start_engine(get_follower());
+  const Engine& engine = start_engine(get_follower(), LeaseRenewal::manual);
+  intercept_frames(FrameAction::postpone, [&](const SimulatedFrame& frame) {
+    return frame.target_address == engine.host->get_address() && frame.get_type() == proto::Message::kCommitReply;
+  });
+  for (int count = 0; count < 30; ++count, run_for(kTtl / 3)) ASSERT_TRUE(is_success(engine.lease.renew()));
+  ASSERT_EQ(count_live_leases(reader), 2);
+
+  run_for(3 * kTtl);
+
+  EXPECT_EQ(count_live_leases(reader), 1);
+  release_frames();
 }
 
 TEST_F(OwnerLeaseTest, ManualLeaseLastsWhileCloseWaitsForCalls) {

@@ -314,6 +314,20 @@ TEST_F(LeaseExpiryTest, WaitsAfterOutageLongerThanTtl) {
   EXPECT_TRUE(run_heartbeats(100ms, 3));
 }
 
+TEST_F(LeaseExpiryTest, SuccessorContinuesWaitAfterOutage) {
+  EXPECT_FALSE(run_heartbeats(5s, 1));
+  EXPECT_FALSE(run_heartbeats(1s, 3));
+  LeaseExpiry successor(table, now);
+  successor.inherit_silent_leases(expiry.get_silent_leases());
+
+  for (const Instant end_time = now + 2100ms; now < end_time; now += 100ms) {
+    EXPECT_FALSE(successor.has_expired_leases());
+    successor.advance_clock({now, now + 100ms});
+  }
+
+  EXPECT_EQ(successor.take_expired_lease(), lease_id);
+}
+
 TEST_F(LeaseExpiryTest, ContinuesInheritedTtlAfterTwoRenewalIntervals) {
   expiry.inherit_silent_leases(make_silent_leases(500ms));
   EXPECT_FALSE(run_heartbeats(100ms, 3));
