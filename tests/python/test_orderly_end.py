@@ -304,6 +304,12 @@ async def write_in_block(db, has_mistake=False):
         if has_mistake:
             asyncio.create_task(asyncio.sleep(3600, tx))
 
+async def write_during_shutdown(tx, holds_transaction):
+    tx.set(b"gold", b"1")
+    asyncio.create_task(asyncio.sleep(3600, tx if holds_transaction else None))
+    while not asyncio.current_task().cancelling():
+        await tx.get(b"other")
+
 async def commit_conflict(db):
     await (tx := db.begin()).get(b"other")
     tx.set(b"gold", b"1")
@@ -347,3 +353,10 @@ def test_end_of_asyncio_run_finishes_or_reports_each_commit(db, shared_cluster, 
     result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
     has_report = "a commit failed during the shutdown" in result.stderr
     assert (result.returncode, has_report, db.snapshot().get(b"gold")) == (exit_code, exit_code == 1, expected)
+
+
+@pytest.mark.parametrize("has_mistake", [False, True])
+def test_end_of_asyncio_run_hides_no_unawaited_task(db, shared_cluster, has_mistake):
+    statement = f"asyncio.create_task(db.run(lambda tx: write_during_shutdown(tx, {has_mistake})))"
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    assert (result.returncode, db.snapshot().get(b"gold")) == ((1, None) if has_mistake else (0, b"1")), result.stderr

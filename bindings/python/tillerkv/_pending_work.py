@@ -269,6 +269,16 @@ def _list_failure_frames(work: list[Any]) -> list[object]:
     return [frame for error in errors if error is not None for frame, _ in traceback.walk_tb(error.__traceback__)]
 
 
+def check_cancelled_tasks(reference: "weakref.ref[Any]", work: list[Any]) -> None:
+    """Fails the transaction `reference` if a task of `work` held it when a shutdown cancelled that task."""
+    tasks = list(filter(is_cancelling, work))
+    # A cancelled task shows its exception only to the garbage collector.
+    errors = [value for value in gc.get_referents(*tasks) if isinstance(value, asyncio.CancelledError)]
+    frames = [frame for error in errors for frame, _ in traceback.walk_tb(error.__traceback__)]
+    if (transaction := reference()) is not None and _is_held_by(transaction, [*filter(_is_pending, tasks), *frames]):
+        transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+
 async def _sleep_in_check(defer_cancellation: Callable[[], bool] | None, delay: float) -> None:
     """Pass None if a shutdown may cancel a holder, which then releases the transaction without doing its part."""
     try:

@@ -594,6 +594,8 @@ class _TransactionSource(_common.SourceBase):
         del transaction
         work = scope.close(lists_work=reference() is not None)
         _common.check_function_result(result)
+        if call.has_deferred_cancellation:
+            _pending_work.check_cancelled_tasks(reference, work)
         if reference() is not None and not await _pending_work.await_release(
             reference, work, None, call.defer_cancellation
         ):
