@@ -102,6 +102,7 @@ class Machine:
     def read_result(self, bench: subprocess.Popen[str], meter: UsageMeter) -> Json:
         lines = bench.communicate()[0].splitlines()
         result = {"host": self.options.host, "exit_status": bench.returncode, "usage": meter.read_usage()}
+        result["finish_time"] = time.time()
         return result | {"role": self.server.role, "report": json.loads(lines[-1]) if lines else {}}
 
     def run_bench(self, *arguments: object) -> Json:
