@@ -113,6 +113,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Successors that can carry the load](successors.md)
 - [Table server faults](table-failover.md)
 - [Takeover](takeover.md)
+- [Where the time goes](time-breakdown.md)
 - [TLS, roles and commit point tags](tls.md)
 - [Topology differences](topology-differences.md)
 - [The leader's threads and the cost of wake-ups](wake-ups.md)
