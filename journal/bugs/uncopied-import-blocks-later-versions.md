@@ -7,8 +7,8 @@
 **Cause.** An open gap ended the restorable interval for all keys, although it concerns one range.
 
 **Fix.** The reader also accepts the versions inside an import's gap, and reports only the imported range as lost. `scan --backup` and `restore --prefix` read
-other keys at the newest version, and a full restore needs `--force`, which leaves that range empty. The imported range itself is still lost if the cluster is
-lost before its copy ends.
+other keys at the newest version, and a full restore needs `--force`, which leaves that range empty. The import's command
+[succeeds only after the copy](acknowledged-import-dies-with-cluster.md).
 
 **Tests.** `ArchiveFaultTest.OtherRangesAreRestorableAfterAnUncopiedImport`, `test_uncopied_import_costs_only_its_range`.
 

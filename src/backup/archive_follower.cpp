@@ -5,6 +5,7 @@
 
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
+#include "backup/skipped_ranges.h"
 #include "backup/system_rows.h"
 #include "client/error_classes.h"
 
@@ -27,11 +28,13 @@ bool is_permanent(ErrorCode code) {
          code == ErrorCode::closed;
 }
 
-proto::CursorCondition create_condition(const StandbyPosition& position) {
-  proto::CursorCondition condition;
-  condition.set_cursor_version(position.cursor.version());
-  condition.set_read_version(position.read_version);
-  return condition;
+KeyRange get_imported_range(const ArchivedCommit& commit) {
+  std::optional<KeyRange> range;
+  visit_mutations(commit.mutations, [&](const Mutation& mutation) {
+    if (!range) range = {.begin = std::string(mutation.key)};
+    range->end = mutation.operand;
+  });
+  return range.value_or(KeyRange());
 }
 
 // Replays from one position. After an error or an import, the position must be read again.
@@ -49,7 +52,9 @@ class Follower {
         condition_(create_condition(position)),
         sessions_(position.cursor.max_session_end()),
         lost_ranges_(position.lost_ranges),
-        is_cursor_lost_(position.has_lost_system_rows()) {}
+        is_cursor_lost_(position.has_lost_system_rows()) {
+    cursor_.clear_is_crossing_requested();
+  }
 
   // Succeeds after an import, and when the standby cluster has lost a range.
   Result<void> replay_archive() {
@@ -65,6 +70,10 @@ class Follower {
       }
       cursor_.set_report_version(known_version_);
       cursor_.set_archived_version(std::max(cursor_.archived_version(), summary->log_intervals.back().last_version));
+      for (const proto::KeyRange& skipped : cursor_.skipped_ranges()) {
+        const KeyRange range{skipped.begin(), skipped.end()};
+        if (can_load_range(*summary, range)) return import_range(range, cursor_.version());
+      }
       const std::vector<RestorableInterval>& intervals = summary->intervals;
       const auto interval =
           std::ranges::upper_bound(intervals, cursor_.version(), {}, &RestorableInterval::max_version);
@@ -72,6 +81,7 @@ class Follower {
         RETURN_IF_ERROR(wait_for_commits(*summary));
         continue;
       }
+      cursor_.clear_is_at_gap();
       if (!can_replay(*summary, *interval)) return reload_all_rows(intervals.back());
       const Result<void> result = archive_.read_commits(
           get_whole_key_space(), cursor_.version(), interval->max_version, OutsideMutations::none,
@@ -84,6 +94,7 @@ class Follower {
       RETURN_IF_ERROR(result);
       cursor_.set_version(interval->max_version);
       cursor_.set_time_ms(interval->max_time_ms);
+      cursor_.set_is_at_gap(std::next(interval) == intervals.end() && find_log_end(*summary) > cursor_.version());
       RETURN_IF_ERROR(send_mutations(kMaxPendingRequestCount));
     }
   }
@@ -96,9 +107,25 @@ class Follower {
            });
   }
 
+  // Whether the archive holds `range` at the cursor. A version inside a closed gap can need a damaged file.
+  bool can_load_range(const ArchiveSummary& summary, const KeyRange& range) const {
+    const auto interval =
+        std::ranges::lower_bound(summary.intervals, cursor_.version(), {}, &RestorableInterval::max_version);
+    const bool is_in_closed_gap = interval != summary.intervals.end() && interval->min_version > cursor_.version();
+    return !is_in_closed_gap && list_intact_partitions(archive_, range, cursor_.version());
+  }
+
   Result<void> wait_for_commits(const ArchiveSummary& summary) {
     RETURN_IF_ERROR(wait_for_replies(0));
     std::this_thread::sleep_for(kPollInterval);
+    const Version log_end = find_log_end(summary);
+    cursor_.set_is_at_gap(log_end > cursor_.version());
+    // A request that precedes this follower's first write is that of a promotion that may have been interrupted.
+    if (cursor_.is_at_gap() && send_time_ != Instant()) {
+      const Result<StandbyPosition> position = read_standby_position(client_);
+      RETURN_IF_ERROR(position);
+      if (position->cursor.is_crossing_requested()) return cross_gap(log_end);
+    }
     if (std::chrono::steady_clock::now() - send_time_ < kHeartbeatInterval) return {};
     if (!summary.intervals.empty() && summary.intervals.back().max_version == cursor_.version()) {
       cursor_.set_time_ms(summary.intervals.back().max_time_ms);
@@ -106,18 +133,42 @@ class Follower {
     return send_mutations(0);
   }
 
+  // Returns the version through which cross_gap can replay.
+  Version find_log_end(const ArchiveSummary& summary) const {
+    const auto log = std::ranges::upper_bound(summary.log_intervals, cursor_.version(), {}, &LogInterval::last_version);
+    const bool is_continued = log != summary.log_intervals.end() && log->after_version <= cursor_.version();
+    return is_continued && unskippable_version_ != cursor_.version() + 1 ? log->last_version : cursor_.version();
+  }
+
+  // Replays the log alone, and leaves the range of each import empty.
+  Result<void> cross_gap(Version log_end) {
+    options_.report_progress(fmt::format("a forced promotion crosses the gap after version {}", cursor_.version()));
+    const auto skip_import = [this](const ArchivedCommit& commit) -> Result<void> {
+      if (const KeyRange range = get_imported_range(commit); add_skipped_range(range, cursor_)) {
+        return add_commit(commit);
+      }
+      unskippable_version_ = commit.version;
+      return make_error(ErrorCode::cancelled, "the import at version {} cannot be skipped", commit.version);
+    };
+    const Result<void> result =
+        archive_.read_commits(get_whole_key_space(), cursor_.version(), log_end, OutsideMutations::none,
+                              std::bind_front(&Follower::add_commit, this), skip_import);
+    const bool is_stopped = unskippable_version_ > cursor_.version();
+    if (!is_stopped) RETURN_IF_ERROR(result);
+    cursor_.set_version(is_stopped ? unskippable_version_ - 1 : log_end);
+    return send_mutations(0);
+  }
+
   // Stops the read, with the cursor directly before the import.
   Result<void> stop_at_import(const ArchivedCommit& commit) {
-    visit_mutations(commit.mutations, [this](const Mutation& mutation) {
-      if (!imported_range_) imported_range_ = {.begin = std::string(mutation.key)};
-      imported_range_->end = mutation.operand;
-    });
+    imported_range_ = get_imported_range(commit);
     cursor_.set_version(commit.version - 1);
     return make_error(ErrorCode::cancelled, "version {} is an import", commit.version);
   }
 
   Result<void> add_commit(const ArchivedCommit& commit) {
     visit_mutations(commit.mutations, [this](const Mutation& mutation) {
+      if (mutation.type != MutationType::clear_range && is_key_skipped(mutation.key, cursor_)) return;
       if (mutation.type == MutationType::set) sessions_.add_row(mutation.key, mutation.operand);
       append_converted_mutation(mutations_, mutation, skipped_count_);
     });
@@ -159,13 +210,7 @@ class Follower {
   Result<void> refill_lost_range(const ArchiveSummary& summary) {
     const KeyRange& range = lost_ranges_.front();
     options_.report_progress(fmt::format("the standby cluster has lost the range {}", quote_range(range)));
-    // The rows of a version inside a closed gap can need a damaged file.
-    const auto interval =
-        std::ranges::lower_bound(summary.intervals, cursor_.version(), {}, &RestorableInterval::max_version);
-    const bool is_in_closed_gap = interval != summary.intervals.end() && interval->min_version > cursor_.version();
-    if (!is_cursor_lost_ && !is_in_closed_gap && list_intact_partitions(archive_, range, cursor_.version())) {
-      return import_range(range, cursor_.version());
-    }
+    if (!is_cursor_lost_ && can_load_range(summary, range)) return import_range(range, cursor_.version());
     if (summary.intervals.empty() || summary.intervals.back().max_version < cursor_.version()) {
       return make_error(ErrorCode::unavailable, "the archive cannot restore version {} or a later one",
                         cursor_.version());
@@ -221,6 +266,7 @@ class Follower {
   proto::CursorCondition condition_;  // Names the cursor before mutations_.
   std::string mutations_;
   std::optional<KeyRange> imported_range_;
+  Version unskippable_version_ = 0;  // Of the last import at which cross_gap has stopped.
   SessionEndTracker sessions_;
   std::vector<KeyRange> lost_ranges_;
   bool is_cursor_lost_;

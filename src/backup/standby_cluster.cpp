@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "backup/skipped_ranges.h"
 #include "backup/system_rows.h"
 #include "protocol/restore_state.h"
 
@@ -16,6 +17,10 @@ constexpr Duration kPollInterval = 500ms;
 std::string describe_lag(const StandbyPosition& position, std::optional<Version> archived_version) {
   if (!position.lost_ranges.empty()) {
     return fmt::format("the standby cluster has lost the range {}", quote_range(position.lost_ranges.front()));
+  }
+  if (const auto& ranges = position.cursor.skipped_ranges(); !ranges.empty()) {
+    return fmt::format("the standby cluster lacks the imported range {}",
+                       quote_range({ranges[0].begin(), ranges[0].end()}));
   }
   const Version version = position.cursor.version();
   if (archived_version && version >= *archived_version) return "";
@@ -48,7 +53,39 @@ Result<StandbyPosition> wait_for_follower(const client::RawClient& client, Versi
   }
 }
 
+// Asks a follower that waits at a gap to replay the commits after it. Without progress for the timeout, no follower
+// is running, and the promotion gives them up.
+Result<StandbyPosition> cross_gap(const client::RawClient& client, StandbyPosition position,
+                                  const TransferOptions& options) {
+  const Version archived_version = position.cursor.archived_version();
+  Instant deadline = std::chrono::steady_clock::now() + options.request_timeout;
+  while (position.state.is_standby && position.cursor.is_at_gap() && std::chrono::steady_clock::now() < deadline) {
+    const Version version = position.cursor.version();
+    options.report_progress(fmt::format("waiting for the follower to replay the commits after version {}", version));
+    proto::CommitRequest request = create_restore_request(Restore::REPLAY);
+    *request.mutable_admin()->mutable_cursor_condition() = create_condition(position);
+    (*request.mutable_admin()->mutable_restore()->mutable_cursor() = position.cursor).set_is_crossing_requested(true);
+    // It fails if the cursor has moved, and the follower may overwrite it, so each round repeats it.
+    std::ignore = client.send_commit(std::move(request)).wait();
+    std::this_thread::sleep_for(kPollInterval);
+    Result<StandbyPosition> next = read_standby_position(client);
+    RETURN_IF_ERROR(next);
+    position = std::move(*next);
+    if (version < archived_version && position.cursor.version() > version) {
+      deadline = std::chrono::steady_clock::now() + options.request_timeout;
+    }
+  }
+  return position;
+}
+
 }  // namespace
+
+proto::CursorCondition create_condition(const StandbyPosition& position) {
+  proto::CursorCondition condition;
+  condition.set_cursor_version(position.cursor.version());
+  condition.set_read_version(position.read_version);
+  return condition;
+}
 
 std::string get_standby_job_name() { return derive_job_name("standby", {}); }
 
@@ -75,8 +112,10 @@ Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
     return make_error(ErrorCode::corruption, "the row {} is no StandbyCursor", quote_key(kStandbyCursorKey));
   }
 
-  if (const proto::ImportJob& job = imports->job(); job.state() == proto::ImportJob::PUBLISHED) {
-    position.cursor.set_version(std::max(position.cursor.version(), job.parts(0).fingerprint()));
+  if (const proto::ImportJob& job = imports->job();
+      job.state() == proto::ImportJob::PUBLISHED && job.parts(0).fingerprint() >= position.cursor.version()) {
+    position.cursor.set_version(job.parts(0).fingerprint());
+    remove_skipped_ranges(get_job_range(job), position.cursor);
   }
   return position;
 }
@@ -89,7 +128,10 @@ Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_f
     return make_error(ErrorCode::invalid_argument, "the cluster is not a standby cluster{}",
                       position->state.is_in_progress() ? ": " + position->state.make_refusal().message : "");
   }
-  if (position->state.is_standby && !is_forced) position = wait_for_follower(client, position->read_version, options);
+  if (position->state.is_standby) {
+    position =
+        is_forced ? cross_gap(client, *position, options) : wait_for_follower(client, position->read_version, options);
+  }
   RETURN_IF_ERROR(position);
   if (position->state.is_standby && position->has_lost_system_rows()) {
     return make_error(ErrorCode::range_lost,

@@ -166,6 +166,11 @@ Result<void> validate_import_request(const proto::ImportRequest& request) {
     return make_error(ErrorCode::invalid_argument, "import step {} with {} bytes is invalid",
                       static_cast<int>(request.step()), request.ByteSizeLong());
   }
+  if (request.has_archive_report() && (get_required_role(request.job()) != Role::admin ||
+                                       request.archive_report().copy_error().size() > kMaxCopyErrorBytes)) {
+    return make_error(ErrorCode::invalid_argument, "the report of archive {:016x} is invalid",
+                      request.archive_report().archive_id());
+  }
   if (request.step() == proto::ImportRequest::QUERY) return {};
   RETURN_IF_ERROR(validate_job(request.job()));
   return request.step() == proto::ImportRequest::BEGIN_PART ? validate_part(request) : Result<void>();

@@ -14,6 +14,7 @@ namespace tillerkv {
 inline constexpr std::uint32_t kMaxImportPartCount = 1024;
 inline constexpr std::size_t kMaxImportNameBytes = 128;
 inline constexpr std::size_t kMaxAbortReasonBytes = 1024;
+inline constexpr std::size_t kMaxCopyErrorBytes = 1024;
 inline constexpr std::size_t kMaxImportSampleBytes = std::size_t{1} << 20;
 // The bounds of a part's span exceed the length of the job's `begin` by at most this much.
 inline constexpr std::size_t kMaxSpanSuffixBytes = 64;

@@ -218,7 +218,6 @@ def test_writer_outlasts_an_outage_at_its_start(start_cluster, tmp_path):
             writer.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`import` ends before the writer has copied its rows")
 def test_acknowledged_import_is_restorable_after_the_loss_of_the_cluster(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     # At the writer's rate, their copy takes 40 s.
@@ -233,3 +232,29 @@ def test_acknowledged_import_is_restorable_after_the_loss_of_the_cluster(start_c
         for server in cluster.servers:
             server.stop_process()
     assert is_restorable(target, "--prefix", "catalog/", "--reverse", "--version", version)
+
+
+def test_acknowledged_prefix_restore_is_restorable(start_cluster, tmp_path):
+    cluster, backup, target = start_cluster(), tmp_path / "backup", tmp_path / "archive"
+    rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(10)]
+    with tillerkv.connect(cluster.addresses) as db:
+        commit_rows(db, dict(rows))
+        require_success(cluster, "backup", backup)
+        commit_rows(db, {key: None for key, _ in rows})
+    with start_archiver(cluster, target, "--max-mib-per-second", 1):
+        version = require_success(cluster, "restore", backup, "--prefix", "catalog/", "--yes")["version"]
+    assert scan_backup(target, "--version", version) == rows
+
+
+def test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    rows = [(b"catalog/%02d" % index, random.randbytes(250_000).hex().encode()) for index in range(12)]
+    command = ("import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+    with start_archiver(cluster, target) as writer:
+        # The limit lets the writer store the log, and no file of the imported rows.
+        resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (2_000_000, resource.RLIM_INFINITY))
+        assert "may not be archived" in require_failure(cluster, *command, "--timeout", 20)
+        assert read_rows(cluster) == rows
+        resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+        version = require_success(cluster, *command)["version"]
+    assert scan_backup(target, "--version", version) == rows

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import resource
 import signal
 import subprocess
 
@@ -62,6 +63,17 @@ def block_manifest_reads(archive):
 def require_running(process, duration):
     with pytest.raises(subprocess.TimeoutExpired):
         process.wait(duration)
+
+
+def publish_uncopied_import(source, archive, prefix, path):
+    """Returns once the archive's log holds the import. The command would wait for the copy of its rows."""
+    with BackgroundCommand(source, "import", "--prefix", prefix, path):
+        wait_until(lambda: read_lines("history", archive, "--prefix", prefix), "the publication", timeout=300)
+
+
+def wait_for_follower_report(standby):
+    """Requires that the standby cluster cannot reach the end of its archive."""
+    wait_until(lambda: "the archive at" in require_failure(standby, "promote", "--timeout", 5), "the report", 300)
 
 
 def test_two_followers_under_faults_equal_model_at_promotion(start_cluster, tmp_path):
@@ -182,26 +194,68 @@ def test_promotion_needs_force_while_later_commits_wait_for_copy_of_import(start
     path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
     with start_archiver(source, archive, "--max-mib-per-second", 1) as archiver:
         with start_follower(source, standby, archive):
-            require_success(source, "import", "--prefix", "p/", path)
+            publish_uncopied_import(source, archive, "p/", path)
             require_success(source, "set", "later", "value")
             wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
             archiver.kill()
             assert "add --force" in require_failure(standby, "promote", "--timeout", 5)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="a follower does not replay past an uncopied import")
 def test_forced_promotion_keeps_commits_after_uncopied_import(start_cluster, tmp_path):
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
     path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
     with start_archiver(source, archive, "--max-mib-per-second", 1) as archiver:
         with start_follower(source, standby, archive):
-            require_success(source, "import", "--prefix", "p/", path)
+            publish_uncopied_import(source, archive, "p/", path)
             require_success(source, "set", "later", "value")
             wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
             archiver.kill()
-            require_failure(standby, "promote", "--timeout", 5)
+            wait_for_follower_report(standby)
             require_success(standby, "promote", "--force")
     assert dict(read_rows(standby, b"later"))[b"later"] == b"value"
+
+
+def archive_uncopied_import(source, archive, tmp_path):
+    """Leaves a stopped archive whose log continues after an import of p/ that it lacks."""
+    rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
+    with start_archiver(source, archive) as archiver:
+        # The limit lets the writer store the log, and no file of the imported rows.
+        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (2_000_000, 2_000_000))
+        with BackgroundCommand(source, "import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", rows)):
+            wait_until(lambda: read_rows(source, b"p/"), "the publication", timeout=300)
+        with tillerkv.connect(source.addresses) as db:
+            write_rows(db, [(b"p/written", b"inside"), (b"q", b"outside")])
+        wait_until(lambda: read_lines("history", archive, "--prefix", "q"), "the archiving of the commit")
+
+
+def has_crossed_after_interrupted_promotion(standby, follower):
+    """Kills a forced promotion between its request to the follower and its commit."""
+    follower.process.send_signal(signal.SIGSTOP)
+    with run_until_report(standby, "waiting for the follower", "promote", "--force", "--timeout", 240) as promotion:
+        promotion.stderr.readline()
+    follower.process.send_signal(signal.SIGCONT)
+    return "lacks the imported range" in require_failure(standby, "promote", "--timeout", 2)
+
+
+@pytest.mark.parametrize("is_promoted", [True, False])
+def test_range_of_crossed_import_is_reported_as_lost_or_loaded_later(start_cluster, tmp_path, is_promoted):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        pass
+    archive_uncopied_import(source, archive, tmp_path)
+    expected_rows = [row for row in read_rows(source) if not row[0].startswith(b"p/")]
+    with BackgroundCommand(standby, "restore", archive, "--follow") as follower:
+        wait_for_follower_report(standby)
+        if is_promoted:
+            result = require_success(standby, "promote", "--force", "--timeout", 240)
+            assert result["lost_ranges"] == [{"begin": "p/", "end": "p0"}]
+            assert read_rows(standby) == expected_rows
+            return
+        wait_until(lambda: has_crossed_after_interrupted_promotion(standby, follower), "the crossing", timeout=300)
+        with start_archiver(source, archive):
+            wait_until_replayed(source, standby)
+            assert require_success(standby, "promote", "--timeout", 240)["lost_ranges"] == []
+    assert read_rows(standby) == read_rows(source)
 
 
 def test_promotion_and_followers_wait_while_archive_is_unmounted(start_cluster, tmp_path):

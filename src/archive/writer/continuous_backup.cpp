@@ -1,6 +1,7 @@
 #include "archive/writer/continuous_backup.h"
 
 #include "archive/timestamps.h"
+#include "import/archive_wait.h"
 
 namespace tillerkv {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 // With the time to write a file, this bounds the commits that are lost with the whole cluster.
 constexpr Duration kFlushInterval = 500ms;
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kReportInterval = 250ms;
 constexpr Duration kFullBufferDelay = 5ms;
 constexpr Duration kRetryDelay = 1s;
 // No later version is restorable while the writer waits for a version that no replica may hold.
@@ -38,6 +40,7 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, T
     : source_(std::move(source)),
       writer_(writer),
       policy_(writer.get_policy()),
+      archive_id_(writer.inspect_manifest(&ArchiveManifest::get_header).backup_id()),
       options_(std::move(options)),
       client_(source_.databases.front(), options_.request_timeout),
       receiver_(source_.databases.front(), options_, writer) {
@@ -47,7 +50,12 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, T
     return false;
   });
   start_task("write the log", kFlushInterval, [this] { return flush_log(); });
-  start_task("copy missing rows", kPollInterval, [this] { return copy_gap_rows(); });
+  start_task("report to the leader", kReportInterval, [this] { return report_to_leader(); });
+  start_task("copy missing rows", kPollInterval, [this] {
+    Result<bool> result = copy_gap_rows();
+    set_copy_error(result ? "" : result.error().message);
+    return result;
+  });
   start_task("copy stale rows", choose_planning_interval(policy_), [this] { return copy_stale_rows(); });
   start_task("merge or remove files", kFlushInterval, [this] { return maintain_files(); });
 }
@@ -64,7 +72,7 @@ Result<void> ContinuousBackup::get_result() const {
 
 std::optional<ArchiveProgress> ContinuousBackup::get_progress() const {
   const std::lock_guard lock(mutex_);
-  return progress_;
+  return has_reported_ ? progress_ : std::nullopt;
 }
 
 void ContinuousBackup::stop_tasks(const Error& error) {
@@ -116,6 +124,27 @@ void ContinuousBackup::update_progress() {
   progress_ = progress;
 }
 
+Result<bool> ContinuousBackup::report_to_leader() {
+  const Result<ClusterHistory> history = writer_.get_history_guard().confirm_history(client_);
+  RETURN_IF_ERROR(history);
+  proto::ArchiveReport report;
+  report.set_archive_id(archive_id_);
+  report.set_cluster_version(history->version);
+  std::unique_lock lock(mutex_);
+  report.set_max_version(progress_ ? progress_->max_version : 0);
+  report.set_copy_error(copy_error_);
+  lock.unlock();
+  RETURN_IF_ERROR(send_archive_report(client_, std::move(report)));
+  lock.lock();
+  has_reported_ = true;
+  return false;
+}
+
+void ContinuousBackup::set_copy_error(std::string message) {
+  const std::lock_guard lock(mutex_);
+  copy_error_ = std::move(message);
+}
+
 Result<bool> ContinuousBackup::maintain_files() {
   if (const Instant now = std::chrono::steady_clock::now(); now >= next_planning_time_) {
     const Result<std::vector<std::string>> missing_names = writer_.mark_missing_files();
@@ -152,7 +181,11 @@ Result<bool> ContinuousBackup::copy_gap_rows() {
       return list_missing_ranges(manifest, gap, version.value_or(UINT64_MAX));
     });
     return copy_rows(source_, writer_.get_history_guard(), ranges, version, options,
-                     std::bind_front(&ArchiveWriter::add_row_file, &writer_));
+                     [this](proto::BackupFile file, std::string_view rows) {
+                       Result<void> result = writer_.add_row_file(std::move(file), rows);
+                       if (result) set_copy_error("");
+                       return result;
+                     });
   };
   Result<void> result = copy_missing_rows(is_import ? std::optional(gap.copy_version()) : std::nullopt);
   const auto is_unreadable = [&] { return !result && is_import && is_version_unreadable(result.error()); };

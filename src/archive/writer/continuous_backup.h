@@ -28,7 +28,7 @@ class ContinuousBackup {
 
   // Fails once the tasks have stopped.
   Result<void> get_result() const;
-  // Empty before the first write. It does not wait for the target.
+  // Empty before the first write, and until imports wait for this writer. It does not wait for the target.
   std::optional<ArchiveProgress> get_progress() const;
 
  private:
@@ -38,6 +38,8 @@ class ContinuousBackup {
 
   Result<bool> flush_log();
   void update_progress();
+  Result<bool> report_to_leader();
+  void set_copy_error(std::string message);
   Result<bool> maintain_files();
   void pin_imports();
   Result<bool> copy_gap_rows();
@@ -46,6 +48,7 @@ class ContinuousBackup {
   BackupSource source_;
   ArchiveWriter& writer_;
   ArchivePolicy policy_;
+  std::uint64_t archive_id_;
   TransferOptions options_;
   client::RawClient client_;
   LogReceiver receiver_;
@@ -58,6 +61,8 @@ class ContinuousBackup {
   std::condition_variable stop_condition_;
   Result<void> result_;
   std::optional<ArchiveProgress> progress_;
+  bool has_reported_ = false;
+  std::string copy_error_;  // See proto::ArchiveReport.
   std::vector<std::jthread> threads_;
 };
 

@@ -1,6 +1,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/transfer_options.h"
 #include "cli/import/input_files.h"
+#include "import/archive_wait.h"
 #include "tillerkv/limits.h"
 
 namespace tillerkv::cli {
@@ -34,6 +35,7 @@ Result<ExitCode> run_import(const ImportArguments& arguments, bool is_json) {
   Result<ImportResult> result = import_part(*database, plan, *source, options);
   RETURN_IF_ERROR(result);
   const bool is_published = result->version != 0;
+  if (is_published) RETURN_IF_ERROR(wait_for_archives(*database, result->version, options));
   print_result(is_json,
                {{"job", plan.job_name},
                 {"rows", result->row_count},

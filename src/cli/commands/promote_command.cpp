@@ -2,6 +2,7 @@
 #include "backup/standby_cluster.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/transfer_options.h"
+#include "cli/support/text.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -12,11 +13,19 @@ Result<ExitCode> run_promote(const TransferArguments& arguments, bool is_forced,
   const Result<proto::StandbyCursor> cursor = promote_standby(*database, is_forced, get_transfer_options(arguments));
   RETURN_IF_ERROR(cursor);
   const bool has_time = cursor->time_ms() != 0;
+  Json lost_ranges = Json::array();
+  std::string exceptions;
+  for (const proto::KeyRange& range : cursor->skipped_ranges()) {
+    lost_ranges.push_back({{"begin", encode_text(range.begin())}, {"end", encode_text(range.end())}});
+    exceptions += fmt::format("\nlost: the rows in {}, which were imported, and which the writer had not copied",
+                              quote_range({range.begin(), range.end()}));
+  }
   print_result(is_json,
                {{"backup_version", cursor->version()},
-                {"backup_time", has_time ? Json(format_time(cursor->time_ms())) : Json()}},
-               fmt::format("the cluster is promoted, and holds the archive's commits through version {}{}",
-                           cursor->version(), has_time ? " of " + format_time(cursor->time_ms()) : ""));
+                {"backup_time", has_time ? Json(format_time(cursor->time_ms())) : Json()},
+                {"lost_ranges", lost_ranges}},
+               fmt::format("the cluster is promoted, and holds the archive's commits through version {}{}{}",
+                           cursor->version(), has_time ? " of " + format_time(cursor->time_ms()) : "", exceptions));
   return ExitCode::success;
 }
 
@@ -28,7 +37,8 @@ void add_promote_command(CLI::App& app) {
   const auto arguments = std::make_shared<TransferArguments>();
   add_client_options(command, arguments->client);
   const auto is_forced = std::make_shared<bool>(false);
-  command.add_flag("--force", *is_forced, "Do not wait for the archived commits that are not yet replayed");
+  command.add_flag("--force", *is_forced,
+                   "Give up the commits that are not yet replayed, and the ranges of uncopied imports");
   set_action(command, [arguments, is_forced](bool is_json) { return run_promote(*arguments, *is_forced, is_json); });
 }
 

@@ -7,6 +7,7 @@
 #include "cli/restore/prefix_preview.h"
 #include "cli/support/local_path.h"
 #include "cli/support/text.h"
+#include "import/archive_wait.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -99,6 +100,7 @@ class RestoreCommand {
     const Result<RestoreResult> result = restore_prefix(database, *plan, archive_, arguments_.is_forced, options_);
     print_crossing_commits(plan->crossing_commits, printed_count);
     RETURN_IF_ERROR(result);
+    RETURN_IF_ERROR(wait_for_archives(database, result->version, options_));
     Json json = describe_result(*result);
     json.update(describe_changes(*plan));
     print_result(is_json_, json,
@@ -112,6 +114,7 @@ class RestoreCommand {
     const Result<std::vector<RestoredRange>> ranges =
         restore_lost_shards(database, archive_, arguments_.is_forced, options_);
     RETURN_IF_ERROR(ranges);
+    if (!ranges->empty()) RETURN_IF_ERROR(wait_for_archives(database, ranges->back().result.version, options_));
     Json json = Json::array();
     std::string text = fmt::format("restored {} lost range(s)", ranges->size());
     for (const auto& [range, result, missing_versions] : *ranges) {

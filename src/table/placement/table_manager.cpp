@@ -110,8 +110,20 @@ ClusterView TableManager::create_view() const {
   return view;
 }
 
+Result<void> TableManager::update_archives(const proto::ImportRequest& request) {
+  if (request.has_archive_report()) archives_.add_report(request.archive_report(), loop_.get_time());
+  const std::optional<proto::Topology> next = archives_.plan_topology(*log_.get_topology(), loop_.get_time());
+  if (next && log_.can_change_topology()) {
+    log_.append_topology(*next);
+  } else if (next && request.has_archive_report()) {
+    return make_error(ErrorCode::overloaded, "a topology change is being committed");
+  }
+  return {};
+}
+
 Result<void> TableManager::execute_import_step(const proto::ImportRequest& request,
                                                const PublicationSealer& seal_publication, proto::ImportReply& reply) {
+  if (request.step() == proto::ImportRequest::QUERY) RETURN_IF_ERROR(update_archives(request));
   ClusterView view = create_view();
   if (log_.can_change_topology() && !is_plan_overdue_) {
     Result<std::optional<proto::Topology>> next = plan_import_step(view, request);
@@ -133,6 +145,7 @@ Result<void> TableManager::execute_import_step(const proto::ImportRequest& reque
   }
   view.topology = log_.get_topology();
   reply = describe_import(view, request);
+  archives_.describe_archives(*view.topology, loop_.get_time(), reply);
   return {};
 }
 

@@ -8,6 +8,7 @@
 #include "runtime/host.h"
 #include "table/client/log_control.h"
 #include "table/client/replica_discovery.h"
+#include "table/placement/import_archive_registry.h"
 #include "table/placement/server_supervisor.h"
 
 namespace tillerkv {
@@ -58,6 +59,7 @@ class TableManager {
   // The servers as last summarized, with the newest topology.
   ClusterView create_view() const;
   Result<void> change_topology(const std::function<Result<void>(proto::Topology&)>& apply_change);
+  Result<void> update_archives(const proto::ImportRequest& request);
   void send_snapshot();
   void trim_log(const Plan& plan);
   void execute_plan(Plan plan);
@@ -71,6 +73,7 @@ class TableManager {
   std::shared_ptr<TableManager*> self_ = std::make_shared<TableManager*>(this);
   std::unique_ptr<Timer> snapshot_timer_;
   TopologyPtr committed_topology_;
+  ArchiveRegistry archives_{loop_.get_time()};
   bool is_planning_ = false;
   // A topology change has prevented or outdated the last plan, or its reports. Imports wait for the next, so that
   // repairs continue.

@@ -1,0 +1,15 @@
+// The ranges of a standby cluster that lack the rows of an import. See StandbyCursor.skipped_ranges.
+#pragma once
+
+#include "client.pb.h"
+#include "common/keys.h"
+
+namespace tillerkv {
+
+// Returns false, and changes nothing, if `range` holds outcomes and sessions, or the cursor would be too large.
+bool add_skipped_range(KeyRange range, proto::StandbyCursor& cursor);
+// Removes those that `loaded_range` contains.
+void remove_skipped_ranges(const KeyRange& loaded_range, proto::StandbyCursor& cursor);
+bool is_key_skipped(std::string_view key, const proto::StandbyCursor& cursor);
+
+}  // namespace tillerkv

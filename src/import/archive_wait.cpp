@@ -1,0 +1,78 @@
+#include "import/archive_wait.h"
+
+#include <set>
+#include <thread>
+
+#include "import/job_client.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kProgressInterval = 5s;
+
+Result<void> poll_archives(const client::RawClient& client, Version version, const TransferOptions& options) {
+  // Of the writers that have run since `version` and not copied it, the last times at which they were working.
+  std::map<std::uint64_t, Instant> working_times;
+  std::set<std::uint64_t> complete_ids;
+  for (Instant progress_time = std::chrono::steady_clock::now() + 1s;; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<proto::ImportReply> reply = query_imports(client).wait();
+    RETURN_IF_ERROR(reply);
+    const Instant now = std::chrono::steady_clock::now();
+    std::map<std::uint64_t, std::string> states;  // Of the awaited writers.
+    for (const auto& [id, time] : working_times) states[id] = "has stopped";
+    for (const proto::ArchiveReport& report : reply->archive_reports()) {
+      const std::uint64_t id = report.archive_id();
+      if (report.max_version() >= version) complete_ids.insert(id);
+      if (report.cluster_version() < version) {
+        states[id] = "has not answered yet";
+      } else if (report.copy_error().empty()) {
+        states[id] = "is copying rows";
+        working_times[id] = now;
+      } else {
+        states[id] = "cannot copy rows: " + escape_bytes(report.copy_error());
+        working_times.emplace(id, now);
+      }
+    }
+    std::erase_if(states, [&](const auto& entry) { return complete_ids.contains(entry.first); });
+    if (states.empty()) return {};
+    for (const auto& [id, state] : states) {
+      const std::string text = fmt::format("the writer of archive {:016x} {}", id, state);
+      if (const auto time = working_times.find(id);
+          time != working_times.end() && now >= time->second + options.request_timeout) {
+        return make_error(ErrorCode::timeout, "{}", text);
+      }
+      if (now >= progress_time) {
+        options.report_progress(fmt::format(
+            "the cluster serves the rows from version {} on; waiting until they are archived: {}", version, text));
+      }
+    }
+    if (now >= progress_time) progress_time = now + kProgressInterval;
+  }
+}
+
+}  // namespace
+
+Result<void> send_archive_report(const client::RawClient& client, proto::ArchiveReport report) {
+  report.set_copy_error(report.copy_error().substr(0, kMaxCopyErrorBytes));
+  proto::CommitRequest request;
+  request.set_kind(proto::CommitRequest::ADMIN);
+  proto::ImportRequest& step = *request.mutable_admin()->mutable_import_step();
+  step.set_step(proto::ImportRequest::QUERY);
+  step.mutable_job()->set_begin(std::string(kKeySpaceEnd));
+  step.mutable_job()->set_end(std::string(kKeySpaceEnd));
+  *step.mutable_archive_report() = std::move(report);
+  RETURN_IF_ERROR(client.send_commit(std::move(request)).wait());
+  return {};
+}
+
+Result<void> wait_for_archives(const Database& database, Version version, const TransferOptions& options) {
+  const Result<void> result = poll_archives({database, options.request_timeout}, version, options);
+  if (result) return {};
+  return make_error(result.error().code,
+                    "the cluster serves the rows from version {} on, but they may not be archived: {}. Keep their "
+                    "source until `restore --verify-only` lists that version or a later one",
+                    version, result.error().message);
+}
+
+}  // namespace tillerkv

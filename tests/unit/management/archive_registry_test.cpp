@@ -1,0 +1,77 @@
+#include <gmock/gmock.h>
+
+#include "protocol/cluster_version.h"
+#include "protocol/import_jobs.h"
+#include "table/placement/import_archive_registry.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr Duration kTimeout = ArchiveRegistry::kReportTimeout;
+
+class ArchiveRegistryTest : public testing::Test {
+ protected:
+  ArchiveRegistryTest() { topology_.set_cluster_version(kClusterVersion4); }
+
+  void add_report(std::uint64_t archive_id, Version max_version) {
+    proto::ArchiveReport report;
+    report.set_archive_id(archive_id);
+    report.set_max_version(max_version);
+    registry_.add_report(report, now_);
+  }
+
+  // Updates the topology, and returns the max_version of each reported archive.
+  std::map<std::uint64_t, Version> query_archives() {
+    topology_ = registry_.plan_topology(topology_, now_).value_or(topology_);
+    proto::ImportReply reply;
+    registry_.describe_archives(topology_, now_, reply);
+    std::map<std::uint64_t, Version> versions;
+    for (const proto::ArchiveReport& report : reply.archive_reports()) {
+      versions[report.archive_id()] = report.max_version();
+    }
+    return versions;
+  }
+
+  Instant now_;
+  ArchiveRegistry registry_{now_};
+  proto::Topology topology_;
+};
+
+TEST_F(ArchiveRegistryTest, NewLeaderListsWritersUntilTheirReportsAreOverdue) {
+  add_report(1, 100);
+  add_report(2, 200);
+  EXPECT_THAT(query_archives(), ElementsAre(Pair(1, 100), Pair(2, 200)));
+  now_ += 1h;
+  registry_ = ArchiveRegistry(now_);
+  now_ += kTimeout - 1ms;
+  add_report(2, 300);
+  EXPECT_THAT(query_archives(), ElementsAre(Pair(1, 0), Pair(2, 300)));
+  now_ += 1ms;
+  EXPECT_THAT(query_archives(), ElementsAre(Pair(2, 300)));
+  now_ += kTimeout;
+  EXPECT_THAT(query_archives(), IsEmpty());
+  registry_ = ArchiveRegistry(now_);
+  EXPECT_THAT(query_archives(), IsEmpty());
+}
+
+TEST_F(ArchiveRegistryTest, EarlierClusterVersionKeepsItsTopology) {
+  topology_.clear_cluster_version();
+  add_report(1, 100);
+  EXPECT_THAT(query_archives(), ElementsAre(Pair(1, 100)));
+  EXPECT_THAT(topology_.archive_ids(), IsEmpty());
+}
+
+TEST_F(ArchiveRegistryTest, ReportNeedsRangeOfAdminRole) {
+  proto::ImportRequest request;
+  request.mutable_archive_report()->set_archive_id(1);
+  EXPECT_FALSE(validate_import_request(request).has_value());
+  request.mutable_job()->set_end(std::string(kKeySpaceEnd));
+  EXPECT_TRUE(validate_import_request(request).has_value());
+}
+
+}  // namespace
+}  // namespace tillerkv
