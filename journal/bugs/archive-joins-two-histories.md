@@ -16,3 +16,8 @@ archiver checks that tolerated faults cause no refusal.
 
 **Cost.** New fields that 0.3.0 ignores. A writer that has reconnected stores no page until a leader answers. What 0.3.0 wrote is still compared by version
 only, and a backup from before the last 16 recovery elections cannot be proved to be the cluster's own.
+
+**What 0.3.0 wrote.** Its manifest has the instance ID and a version V, and nothing of the history. Suppose that the cluster has had a recovery election at a version below V, and has since passed V.
+A backup from before a `trust` on older disks and one from after it can then have equal manifests, so no function of the manifest and the cluster's history tells them apart.
+Refusing both would stop the archive at the upgrade of every cluster that has had a power loss, and make its refills drop commits, so both are accepted.
+`ExpectedFailureRefusesAbandonedBackupOfAnEarlierRelease` shows the open case. It ends with the first write of a newer writer.

@@ -11,3 +11,7 @@
 **Tests.** `test_appended_rows_follow_those_of_another_cluster`, from a cluster and from a backup.
 
 **Cost and limits.** Any eight bytes of a key may be a version, so nothing can protect the rows of a file without that field. Such files must be exported again.
+
+No rule on the keys can replace the field. `append_row` puts the version after a prefix of the application's choice, so such a key equals one with a big-endian
+integer of the application. Advancing past every such integer would let one ordinary row use up the cluster's versions, which no later restore could regain.
+`test_appended_rows_follow_those_of_a_file_without_snapshot_version` is an expected failure.

@@ -13,3 +13,6 @@ If the input was published and the prefix is empty, the repetition cannot be tol
 A tester of this fix found that a repeated empty part still began a second job, which the other parts then joined: `test_repeated_empty_part_begins_no_second_import`.
 
 **Cost and limits.** A deliberate second import of the same input needs another `--job`. A repetition after more than 4,096 other parts is not recognized.
+
+That limit is open, with the expected failure `ExpectedFailureRecognizesPartAfterManyLaterImports`. The topology travels in one frame, so no list or filter in it can recognize
+unboundedly many inputs without refusing new ones. A fix has to store each digest as a system row in the publication's commit, and let the leader load it for a `QUERY`. That was not attempted.

@@ -48,8 +48,7 @@ A test then showed that [a refill accepted an early backup of any cluster](../bu
 
 ## Leads
 
-- `--verify-only` lists versions at which the cluster had lost a range among its intervals, and accepts such a version with a warning.
-- By inspection, a writer of 0.3.0 that takes over during the gap of a missing file can close that gap without a copy, and a later writer does not check a marked file again.
-- By inspection, a target that is absent only during the writer's check for missing files can get intact files marked.
-- A prefix restore or refill fails on a missing log file that no writer has marked yet, although the live log may hold its commits.
+- Four leads were confirmed and fixed later: [versions with a lost range](../bugs/verification-lists-versions-with-lost-range.md),
+  [a gap that 0.3.0 closes](../bugs/earlier-writer-closes-gap-without-copy.md), [marks on intact files](../bugs/brief-unmount-marks-intact-files.md),
+  and [an unmarked missing file](../bugs/unmarked-missing-log-file-blocks-refill.md).
 - Not tried: S3, `--part`, lost outcomes and sessions, and concurrent clients.

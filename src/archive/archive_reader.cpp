@@ -8,6 +8,7 @@
 #include "archive/log_replay.h"
 #include "archive/manifest_store.h"
 #include "archive/timestamps.h"
+#include "archive/writer/planning.h"
 #include "import/transfer.h"
 #include "protocol/validation.h"
 
@@ -54,17 +55,43 @@ class Reader final : public ArchiveReader {
 
   ArchiveSummary get_summary() const override {
     const std::lock_guard lock(mutex_);
-    const proto::BackupManifest& header = manifest_.get_header();
-    return {header.backup_id(),   header.cluster_id(),           header.start_time_seconds(),
-            header.has_state(),   manifest_.list_intervals(),    manifest_.list_log_intervals(),
-            header.instance_id(), manifest_.get_history_point(), manifest_.list_partial_intervals()};
+    const proto::BackupManifest& header = get_manifest().get_header();
+    return {header.backup_id(),
+            header.cluster_id(),
+            header.start_time_seconds(),
+            header.has_state(),
+            get_manifest().list_intervals(),
+            get_manifest().list_log_intervals(),
+            header.instance_id(),
+            get_manifest().get_history_point(),
+            get_manifest().list_partial_intervals()};
   }
 
   Result<ArchiveSummary> refresh_summary() const override {
     std::unique_lock lock(mutex_);
-    RETURN_IF_ERROR(store_.load_updates());
+    RETURN_IF_ERROR(load_updates());
     lock.unlock();
     return get_summary();
+  }
+
+  Result<bool> exclude_missing_log_files() const override {
+    const std::lock_guard lock(mutex_);
+    const Result<std::vector<std::string>> names = target_.list_objects("", "");
+    RETURN_IF_ERROR(names);
+    std::vector<BackupFilePtr> files;
+    for (const auto& [version, file] : store_.get_manifest().get_log_files()) {
+      if (!file->is_damaged() && !std::ranges::binary_search(*names, get_file_name(*file))) files.push_back(file);
+    }
+    // An unmounted target lacks the manifests too.
+    RETURN_IF_ERROR(store_.load_updates());
+    missing_files_ = std::move(files);
+    RETURN_IF_ERROR(load_updates());
+    return !missing_files_.empty();
+  }
+
+  std::vector<std::pair<Version, Version>> list_lost_versions() const override {
+    const std::lock_guard lock(mutex_);
+    return get_manifest().list_lost_versions();
   }
 
   Result<Version> find_version_at_time(std::uint64_t time_ms) const override {
@@ -91,7 +118,7 @@ class Reader final : public ArchiveReader {
     const auto interval = std::ranges::lower_bound(intervals, version, {}, &RestorableInterval::max_version);
     if (interval == intervals.end()) return make_interval_error(fmt::format("version {}", version), intervals);
     return retry_after_removals<std::uint64_t>([&](Lock& lock) -> Result<std::uint64_t> {
-      const std::vector<BackupFilePtr> files = manifest_.list_log_files({version - 1, interval->max_version});
+      const std::vector<BackupFilePtr> files = get_manifest().list_log_files({version - 1, interval->max_version});
       lock.unlock();
       return files.empty() ? interval->max_time_ms : find_version_time_in_file(target_, *files.front(), version);
     });
@@ -100,7 +127,7 @@ class Reader final : public ArchiveReader {
   Result<Version> find_batch_end(Version version) const override {
     return retry_after_removals<Version>([&](Lock& lock) -> Result<Version> {
       RETURN_IF_ERROR(check_is_restorable(version));
-      const std::vector<BackupFilePtr> files = manifest_.list_log_files({version, version + 1});
+      const std::vector<BackupFilePtr> files = get_manifest().list_log_files({version, version + 1});
       lock.unlock();
       // Each file begins with a batch, so the last version before a damaged file needs no read of it.
       if (files.empty() || files.front()->after_version() == version) return version;
@@ -112,7 +139,8 @@ class Reader final : public ArchiveReader {
     const std::lock_guard lock(mutex_);
     Result<std::vector<FileSlice>> slices = select_slices(range, version);
     RETURN_IF_ERROR(slices);
-    const std::size_t group_size = manifest_.get_header().has_state() ? slices->size() / kMaxPartitionCount + 1 : 1;
+    const std::size_t group_size =
+        get_manifest().get_header().has_state() ? slices->size() / kMaxPartitionCount + 1 : 1;
     std::map<BackupFilePtr, std::uint64_t> slice_counts;
     for (const FileSlice& slice : *slices) ++slice_counts[slice.file];
     std::vector<ArchivePartition> partitions;
@@ -162,7 +190,7 @@ class Reader final : public ArchiveReader {
         }
         oldest_version = std::min(oldest_version, slice.file->version());
       }
-      const std::vector<BackupFilePtr> log_files = manifest_.list_log_files({oldest_version, version});
+      const std::vector<BackupFilePtr> log_files = get_manifest().list_log_files({oldest_version, version});
       lock.unlock();
       return replay_log(target_, *slices, log_files, version, check_row);
     };
@@ -186,7 +214,7 @@ class Reader final : public ArchiveReader {
     const auto read_remaining_commits = [&](Lock& lock) -> Result<void> {
       const LogInterval versions{after_version, until_version};
       RETURN_IF_ERROR(check_log_is_complete(versions));
-      const std::vector<BackupFilePtr> files = manifest_.list_log_files(versions);
+      const std::vector<BackupFilePtr> files = get_manifest().list_log_files(versions);
       lock.unlock();
       for (const BackupFilePtr& file : files) {
         RETURN_IF_ERROR(
@@ -200,8 +228,8 @@ class Reader final : public ArchiveReader {
 
   Result<void> verify_files(int thread_count) const override {
     Lock lock(mutex_);
-    std::vector<BackupFilePtr> files = manifest_.list_files();
-    const bool is_repairing = std::ranges::any_of(manifest_.get_state().gaps(), [](const proto::ArchiveGap& gap) {
+    std::vector<BackupFilePtr> files = get_manifest().list_files();
+    const bool is_repairing = std::ranges::any_of(get_manifest().get_state().gaps(), [](const proto::ArchiveGap& gap) {
       return gap.is_damage() && gap.end_version() == 0;
     });
     if (!is_repairing) std::erase_if(files, [](const BackupFilePtr& file) { return file->is_damaged(); });
@@ -212,7 +240,7 @@ class Reader final : public ArchiveReader {
       if (result) return {};
       RETURN_IF_ERROR(refresh_summary());
       const std::lock_guard task_lock(mutex_);
-      return manifest_.contains_file(*files[index]) ? result : Result<void>();
+      return get_manifest().contains_file(*files[index]) ? result : Result<void>();
     });
   }
 
@@ -221,7 +249,7 @@ class Reader final : public ArchiveReader {
   std::uint64_t get_stored_bytes() const override {
     const std::lock_guard lock(mutex_);
     std::uint64_t byte_count = 0;
-    for (const BackupFilePtr& file : manifest_.list_files()) byte_count += file->file_bytes();
+    for (const BackupFilePtr& file : get_manifest().list_files()) byte_count += file->file_bytes();
     return byte_count;
   }
 
@@ -235,14 +263,14 @@ class Reader final : public ArchiveReader {
                                  const bool& is_final = false) const {
     while (true) {
       Lock lock(mutex_);
-      const std::uint64_t removal_count = manifest_.get_removal_count();
+      const std::uint64_t removal_count = get_manifest().get_removal_count();
       Result<T> result = read_files(lock);
       if (result || is_final) return result;
       // On NFS, a file that is removed during a read gives ESTALE.
       if (result.error().code != ErrorCode::corruption && result.error().code != ErrorCode::io_error) return result;
       if (!lock) lock.lock();
-      RETURN_IF_ERROR(store_.load_updates());
-      if (manifest_.get_removal_count() == removal_count) return result;
+      RETURN_IF_ERROR(load_updates());
+      if (get_manifest().get_removal_count() == removal_count) return result;
     }
   }
 
@@ -259,7 +287,7 @@ class Reader final : public ArchiveReader {
 
   Result<Version> search_cursor(std::uint64_t time_ms) const {
     return retry_after_removals<Version>([&](Lock& lock) -> Result<Version> {
-      for (const auto& entry : manifest_.get_log_files()) {
+      for (const auto& entry : get_manifest().get_log_files()) {
         if (entry.second->time_ms() < time_ms) continue;
         const proto::BackupFile file = *entry.second;
         lock.unlock();
@@ -269,13 +297,13 @@ class Reader final : public ArchiveReader {
         RETURN_IF_ERROR(version);
         return *version - 1;
       }
-      return manifest_.list_log_intervals().back().last_version;
+      return get_manifest().list_log_intervals().back().last_version;
     });
   }
 
   Result<void> check_time_is_unambiguous(std::uint64_t time_ms) const {
     const std::lock_guard lock(mutex_);
-    for (const proto::TimeInterval& interval : manifest_.get_state().ambiguous_times()) {
+    for (const proto::TimeInterval& interval : get_manifest().get_state().ambiguous_times()) {
       if (time_ms < interval.min_time_ms() || time_ms > interval.max_time_ms()) continue;
       return make_error(
           ErrorCode::invalid_argument,
@@ -287,9 +315,26 @@ class Reader final : public ArchiveReader {
     return {};
   }
 
-  // The next three require the lock.
+  // The remaining methods require the lock.
+  const ArchiveManifest& get_manifest() const { return marked_manifest_ ? *marked_manifest_ : store_.get_manifest(); }
+
+  Result<void> load_updates() const {
+    RETURN_IF_ERROR(store_.load_updates());
+    const ArchiveManifest& stored = store_.get_manifest();
+    std::erase_if(missing_files_, [&](const BackupFilePtr& file) {
+      return !stored.contains_file(*file) || stored.get_log_files().at(file->version())->is_damaged();
+    });
+    marked_manifest_.reset();
+    if (missing_files_.empty()) return {};
+    proto::BackupManifest update = stored.get_header();
+    update.set_previous_checksum(0);
+    plan_damage_marks(stored, missing_files_, update);
+    marked_manifest_.emplace(stored).apply_update(std::move(update));
+    return {};
+  }
+
   Result<void> check_is_restorable(Version version) const {
-    const std::vector<RestorableInterval> intervals = manifest_.list_partial_intervals();
+    const std::vector<RestorableInterval> intervals = get_manifest().list_partial_intervals();
     for (const RestorableInterval& interval : intervals) {
       if (interval.min_version <= version && version <= interval.max_version) return {};
     }
@@ -297,7 +342,7 @@ class Reader final : public ArchiveReader {
   }
 
   Result<void> check_log_is_complete(const LogInterval& versions) const {
-    for (const LogInterval& interval : manifest_.list_log_intervals()) {
+    for (const LogInterval& interval : get_manifest().list_log_intervals()) {
       if (interval.after_version <= versions.after_version && versions.last_version <= interval.last_version) return {};
     }
     return make_error(ErrorCode::invalid_argument, "{} lacks commits between versions {} and {}",
@@ -306,7 +351,7 @@ class Reader final : public ArchiveReader {
 
   Result<std::vector<FileSlice>> select_slices(const KeyRange& range, Version version) const {
     RETURN_IF_ERROR(check_is_restorable(version));
-    std::vector<FileSlice> slices = manifest_.select_readable_slices(clip_to_key_space(range), version);
+    std::vector<FileSlice> slices = get_manifest().select_readable_slices(clip_to_key_space(range), version);
     for (const FileSlice& slice : slices) {
       if (slice.file) continue;
       return make_error(ErrorCode::corruption, "the manifest of {} has no file for {}", target_.get_location(),
@@ -318,7 +363,8 @@ class Reader final : public ArchiveReader {
   mutable CountingTarget target_;
   mutable std::mutex mutex_;
   mutable ManifestStore store_{target_};
-  const ArchiveManifest& manifest_ = store_.get_manifest();
+  mutable std::vector<BackupFilePtr> missing_files_;        // Listed, and not marked by a writer.
+  mutable std::optional<ArchiveManifest> marked_manifest_;  // With missing_files_ marked, if there are any.
 };
 
 }  // namespace

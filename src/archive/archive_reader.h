@@ -94,6 +94,12 @@ class ArchiveReader {
   // Loads what the writer has added, which it does about twice a second. To tail the archive, call this every 100 ms,
   // and read_commits through the max_version of the cursor's interval.
   virtual Result<ArchiveSummary> refresh_summary() const = 0;
+  // Treats the log files that the target lacks as its writer would, also in later summaries. Returns whether it has
+  // found any that no writer has marked.
+  virtual Result<bool> exclude_missing_log_files() const = 0;
+  // Returns the ascending versions, from the first through the last of each pair, at which the cluster had lost a
+  // range.
+  virtual std::vector<std::pair<Version, Version>> list_lost_versions() const = 0;
 
   // These two refuse a time at which the cluster's clock was unreliable.
   // Returns the newest version that was committed at or before the Unix time `time_ms`. It ends a batch.

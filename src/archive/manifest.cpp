@@ -162,6 +162,39 @@ std::vector<RestorableInterval> ArchiveManifest::list_intervals_between_gaps(boo
   return intervals;
 }
 
+std::vector<std::pair<Version, Version>> ArchiveManifest::list_lost_versions() const {
+  const auto get_first_version = [](const BackupFilePtr& file) {
+    return std::max(file->version(), file->min_version());
+  };
+  std::vector<std::pair<Version, Version>> spans;
+  for (const auto& [id, file] : row_files_) {
+    if (!file->is_lost()) continue;
+    const KeyRange range{file->begin(), file->end()};
+    // Other files replace it at these versions.
+    std::vector<Version> end_versions;
+    for (const BackupFilePtr& other : list_row_files(range)) {
+      end_versions.push_back(std::max(get_first_version(other), get_first_version(file)));
+    }
+    std::ranges::sort(end_versions);
+    const auto end_version = std::ranges::partition_point(end_versions, [&](Version version) {
+      return std::ranges::count(select_slices(range, version), file, &FileSlice::file) > 0;
+    });
+    for (const RestorableInterval& interval : list_intervals()) {
+      const Version first_version = std::max(get_first_version(file), interval.min_version);
+      const Version last_version =
+          end_version == end_versions.end() ? interval.max_version : std::min(*end_version - 1, interval.max_version);
+      if (first_version <= last_version) spans.emplace_back(first_version, last_version);
+    }
+  }
+  std::ranges::sort(spans);
+  std::vector<std::pair<Version, Version>> merged;
+  for (const auto& span : spans) {
+    if (merged.empty() || merged.back().second + 1 < span.first) merged.push_back(span);
+    merged.back().second = std::max(merged.back().second, span.second);
+  }
+  return merged;
+}
+
 std::vector<LogInterval> ArchiveManifest::list_log_intervals() const {
   if (!header_.has_state()) return {{header_.version(), header_.version()}};
   std::vector<LogInterval> missing_intervals;

@@ -57,6 +57,8 @@ class ArchiveManifest {
   std::vector<RestorableInterval> list_intervals() const;
   std::vector<RestorableInterval> list_partial_intervals() const;
   std::vector<LogInterval> list_log_intervals() const;
+  // As in ArchiveReader.
+  std::vector<std::pair<Version, Version>> list_lost_versions() const;
 
  private:
   std::vector<RestorableInterval> list_intervals_between_gaps(bool allows_partial) const;

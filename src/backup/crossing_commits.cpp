@@ -108,14 +108,17 @@ Result<void> find_crossing_commits(const client::RawClient& client, const Archiv
     commits.uncertainty = fmt::format("the backup is {}", describe_relation(*relation));
     return {};
   }
-  Result<std::vector<LogInterval>> gaps = read_later_commits(
-      client, archive, {commits.last_version, *version},
-      {[&](const LogInterval& versions) { return search_archive(archive, range, commits, versions); },
-       [&](const LogInterval& versions) { return search_live_log(client, range, commits, versions); }});
-  RETURN_IF_ERROR(gaps);
-  if (!gaps->empty()) commits.uncertainty = "neither the backup nor the live log holds " + describe_versions(*gaps);
-  commits.last_version = *version;
-  return {};
+  return retry_without_missing_files(archive, [&, earlier_commits = commits] -> Result<void> {
+    commits = earlier_commits;
+    Result<std::vector<LogInterval>> gaps = read_later_commits(
+        client, archive, {commits.last_version, *version},
+        {[&](const LogInterval& versions) { return search_archive(archive, range, commits, versions); },
+         [&](const LogInterval& versions) { return search_live_log(client, range, commits, versions); }});
+    RETURN_IF_ERROR(gaps);
+    if (!gaps->empty()) commits.uncertainty = "neither the backup nor the live log holds " + describe_versions(*gaps);
+    commits.last_version = *version;
+    return {};
+  });
 }
 
 }  // namespace tillerkv

@@ -64,6 +64,13 @@ Result<std::vector<LogInterval>> read_later_commits(const client::RawClient& cli
   return gaps;
 }
 
+Result<void> retry_without_missing_files(const ArchiveReader& archive,
+                                         const std::function<Result<void>()>& read_archive) {
+  Result<void> result = read_archive();
+  if (result || result.error().code != ErrorCode::corruption) return result;
+  return archive.exclude_missing_log_files().value_or(false) ? read_archive() : result;
+}
+
 std::string describe_versions(std::span<const LogInterval> intervals) {
   std::string text;
   for (const LogInterval& interval : intervals) {

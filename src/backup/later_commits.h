@@ -23,6 +23,11 @@ Result<HistoryRelation> compare_backup(const client::RawClient& client, const Ar
 Result<std::vector<LogInterval>> read_later_commits(const client::RawClient& client, const ArchiveReader& archive,
                                                     LogInterval versions, const CommitSources& sources);
 
+// Calls `read_archive` again if it has failed at a missing log file that no writer has marked. The live log may hold
+// those commits.
+Result<void> retry_without_missing_files(const ArchiveReader& archive,
+                                         const std::function<Result<void>()>& read_archive);
+
 // Returns text such as "versions 8 to 20, 31 to 31".
 std::string describe_versions(std::span<const LogInterval> intervals);
 

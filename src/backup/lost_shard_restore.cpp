@@ -159,18 +159,23 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
   RETURN_IF_ERROR(check_backup_history(client, archive.get_summary()));
   std::vector<RangePlan> plans;
   std::vector<KeyRange> lacked_ranges;
-  for (const proto::KeyRange& range : imports->lost_ranges()) {
-    const Result<std::vector<IntactRange>> parts = divide_by_intact_version(archive, {range.begin(), range.end()});
-    RETURN_IF_ERROR(parts);
-    for (const IntactRange& part : *parts) {
-      if (!part.version) {
-        lacked_ranges.push_back(part.range);
-        continue;
+  RETURN_IF_ERROR(retry_without_missing_files(archive, [&] -> Result<void> {
+    plans.clear();
+    lacked_ranges.clear();
+    for (const proto::KeyRange& range : imports->lost_ranges()) {
+      const Result<std::vector<IntactRange>> parts = divide_by_intact_version(archive, {range.begin(), range.end()});
+      RETURN_IF_ERROR(parts);
+      for (const IntactRange& part : *parts) {
+        if (!part.version) {
+          lacked_ranges.push_back(part.range);
+          continue;
+        }
+        plans.push_back({.restored = {.range = part.range, .result = {.backup_version = *part.version}}});
+        RETURN_IF_ERROR(plan_range(client, archive, allows_gaps, options, plans.back()));
       }
-      plans.push_back({.restored = {.range = part.range, .result = {.backup_version = *part.version}}});
-      RETURN_IF_ERROR(plan_range(client, archive, allows_gaps, options, plans.back()));
     }
-  }
+    return {};
+  }));
   std::vector<RestoredRange> restored_ranges;
   for (const RangePlan& plan : plans) {
     const Result<Version> version = import_range(database, archive, plan, options);

@@ -211,6 +211,25 @@ def test_appended_rows_follow_those_of_another_cluster(start_cluster, tmp_path, 
     assert [value for _, value in read_prefix(target, b"mail/")] == values
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not tell which key bytes are versions")
+def test_appended_rows_follow_those_of_a_file_without_snapshot_version(start_cluster, tmp_path):
+    cluster = start_cluster()
+    rows = [(b"mail/" + version.to_bytes(8, "big"), b"imported") for version in range(1, 100)]
+    require_success(cluster, "import", "--prefix", "mail/", write_file(tmp_path / "mail", rows))
+    with tillerkv.connect(cluster.addresses) as db:
+        db.run(lambda transaction: transaction.append_row(b"mail/", b"new"))
+    assert [value for _, value in read_prefix(cluster, b"mail/")] == [b"imported"] * len(rows) + [b"new"]
+
+
+def test_import_accepts_snapshot_version_beyond_limit_of_version_advance(start_cluster, tmp_path):
+    cluster, version = start_cluster(), (1 << 62) + 1
+    path = tmp_path / "rows"
+    # The version of a cluster reaches the limit by one import, and passes it with that import's commit.
+    for prefix, snapshot_version in (("a/", version - 1), ("b/", version)):
+        path.write_text(json.dumps({"key": prefix, "value": "", "snapshot_version": snapshot_version}))
+        assert require_success(cluster, "import", "--prefix", prefix, path)["version"] > snapshot_version
+
+
 def test_last_part_publishes_unless_a_key_repeats(cluster, tmp_path):
     rows = generate_rows(b"parts/", 100, 10)
     paths = [write_file(tmp_path / name, part) for name, part in dict(a=rows[:50], b=rows[50:], c=rows[49:]).items()]

@@ -28,7 +28,9 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     lost_keys = {key for key in KEYS for lost in lost_ranges if lost["begin"] <= key.decode() < lost["end"]}
     assert lost_key in lost_keys and len(lost_keys) < len(KEYS)
     new_cluster = start_cluster()
-    assert run_successfully(new_cluster, "restore", tmp_path / "rest", "--verify-only")[0]["lost_ranges"] == lost_ranges
+    (verification,) = run_successfully(new_cluster, "restore", tmp_path / "rest", "--verify-only")
+    assert verification["lost_ranges"] == lost_ranges
+    assert verification["lost_intervals"] == [{name: verification[name] for name in ("min_version", "max_version")}]
     assert "add --force" in require_failure(new_cluster, "restore", tmp_path / "rest")
     assert run_successfully(new_cluster, "restore", tmp_path / "rest", "--force")[0]["lost_ranges"] == lost_ranges
     expected_rows = rows | dict.fromkeys(lost_keys) | {b"written-later": b"value"}

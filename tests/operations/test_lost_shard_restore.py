@@ -44,6 +44,23 @@ def test_user_and_system_rows_return_from_archive_and_live_log(start_cluster, tm
     require_success(cluster, "set", "m/later", "value")
 
 
+def test_live_log_replaces_missing_log_file_that_no_writer_has_marked(start_cluster, tmp_path):
+    cluster, archive = start_cluster("--tables", 6), tmp_path / "archive"
+    with start_archiver(cluster, archive):
+        version = require_success(cluster, "set", "item/1", "sword")["version"]
+        wait_for_version(archive, version)
+        earlier_paths = set(archive.glob("*.log"))
+        wait_for_version(archive, require_success(cluster, "set", "item/2", "shield")["version"])
+    for path in set(archive.glob("*.log")) - earlier_paths:
+        path.unlink()
+    lose_shard(cluster)
+    (restored,) = require_success(cluster, "restore", archive, "--lost-shards")["ranges"]
+    assert restored["missing_versions"] == []
+    assert read_rows(cluster) == [(b"item/1", b"sword"), (b"item/2", b"shield")]
+    require_success(cluster, "restore", archive, "--prefix", "item/", "--version", version, "--yes", "--force")
+    assert read_rows(cluster) == [(b"item/1", b"sword")]
+
+
 def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):
     cluster = start_cluster("--tables", 6, *SHORT_LOG)
     require_success(cluster, "backup", tmp_path / "backup")

@@ -14,7 +14,7 @@ class MemoryTarget final : public Target {
 
   Result<std::string> read_object(const std::string& name, std::uint64_t offset, std::uint64_t max_bytes) override {
     const auto object = objects.find(name);
-    if (object == objects.end()) return make_error(absent_error_code, "{} is absent", name);
+    if (!is_mounted() || object == objects.end()) return make_error(absent_error_code, "{} is absent", name);
     return object->second.substr(std::min(offset, object->second.size()), max_bytes);
   }
 
@@ -28,6 +28,7 @@ class MemoryTarget final : public Target {
 
   Result<std::vector<std::string>> list_objects(const std::string& directory, const std::string& after_name) override {
     std::vector<std::string> names;
+    if (!is_mounted()) return names;
     for (auto next = objects.upper_bound(directory + after_name);
          next != objects.end() && next->first.starts_with(directory); ++next) {
       std::string name = next->first.substr(directory.size());
@@ -50,6 +51,8 @@ class MemoryTarget final : public Target {
   ErrorCode absent_error_code = ErrorCode::corruption;
   bool fails_removals = false;
   std::size_t max_object_count = SIZE_MAX;
+  // Called once for each read and listing.
+  std::function<bool()> is_mounted = [] { return true; };
   // Called before and after each change.
   std::function<Result<void>()> inject_fault = [] { return Result<void>(); };
 };

@@ -69,6 +69,10 @@ Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity, const 
     update_.mutable_state()->set_log_after_version(history->version);
     add_log_gap(*update_.mutable_state(), history->version);
   }
+  // A writer of release 0.3.0 ignores the marks, so it ends the gap of a damaged row file with that file itself.
+  std::vector<BackupFilePtr> damaged_files = store_.get_manifest().list_row_files(get_whole_key_space());
+  std::erase_if(damaged_files, [](const BackupFilePtr& file) { return !file->is_damaged(); });
+  if (!damaged_files.empty()) plan_damage_marks(store_.get_manifest(), damaged_files, update_);
   proto::ArchiveState& state = *update_.mutable_state();
   epoch_ = state.epoch() + 1;
   file_count_ = (identity.writer_id % kFileNumberBaseCount) * kMaxFilesPerEpoch;
@@ -103,6 +107,7 @@ Result<void> ArchiveWriter::open_archive(const WriterIdentity& identity, const H
   const std::lock_guard lock(mutex_);
   for (int attempt = 1;; ++attempt) {
     Result<void> result = claim_archive(identity, confirm_history);
+    update_.clear_files();
     update_.clear_removed_files();
     if (result) return identity.is_resuming ? result : store_.check_fencing(identity.writer_id);
     // The number may have been taken by a delayed write of this writer, so only the loaded manifest shows a fence.
@@ -140,34 +145,31 @@ Result<std::vector<std::string>> ArchiveWriter::mark_missing_files() {
   auto names = target_.list_objects("", "");
   RETURN_IF_ERROR(names);
   std::erase_if(files, [&](const BackupFilePtr& file) {
-    if (file->is_damaged() || std::ranges::binary_search(*names, get_file_name(*file))) return true;
-    const Result<std::string> content = target_.read_object(get_file_name(*file), 0, 1);
-    return content || content.error().code != ErrorCode::corruption;
+    return file->is_damaged() || std::ranges::binary_search(*names, get_file_name(*file));
   });
+  RETURN_IF_ERROR(confirm_damage(files, [&](const proto::BackupFile& file) {
+    const Result<std::string> content = target_.read_object(get_file_name(file), 0, 1);
+    return !content && content.error().code == ErrorCode::corruption;
+  }));
   RETURN_IF_ERROR(mark_damaged_files(files));
   names->clear();
   for (const BackupFilePtr& file : files) names->push_back(get_file_name(*file));
   return names;
 }
 
-// The files stay listed, since their intact blocks still serve reads.
+// Every file is absent while the target is unmounted, so a failure counts only between two reads of the manifest.
+Result<void> ArchiveWriter::confirm_damage(std::vector<BackupFilePtr>& files,
+                                           const std::function<bool(const proto::BackupFile&)>& is_damaged) const {
+  if (files.empty()) return {};
+  RETURN_IF_ERROR(check_target());
+  std::erase_if(files, [&](const BackupFilePtr& file) { return !is_damaged(*file); });
+  return check_target();
+}
+
 Result<void> ArchiveWriter::mark_damaged_files(std::span<const BackupFilePtr> files) {
   if (files.empty()) return {};
   const std::lock_guard lock(mutex_);
-  proto::BackupManifest marks = store_.get_manifest().get_header();
-  marks.set_previous_checksum(0);
-  for (const BackupFilePtr& file : files) {
-    proto::BackupFile marked = *file;
-    marked.set_is_damaged(true);
-    for (proto::BackupManifest* update : {&marks, &update_}) {
-      *(is_log_file(marked) ? update->add_log_files() : update->add_files()) = marked;
-    }
-    add_damage_gap(marked, *update_.mutable_state());
-  }
-  // A follower must not see an open gap that later files already cover.
-  ArchiveManifest manifest = store_.get_manifest();
-  manifest.apply_update(std::move(marks));
-  close_covered_gaps(manifest, /*unreadable_version=*/0, *update_.mutable_state());
+  plan_damage_marks(store_.get_manifest(), files, update_);
   return commit_update();
 }
 
@@ -255,10 +257,10 @@ Result<bool> ArchiveWriter::merge_log() {
   if (files.empty()) return false;
   Result<EncodedLogFile> merged = merge_log_files(target_, files);
   if (!merged) {
-    std::erase_if(files, [&](const BackupFilePtr& file) {
-      const Result<void> result = verify_file(target_, *file);
-      return result || result.error().code == ErrorCode::unavailable;
-    });
+    RETURN_IF_ERROR(confirm_damage(files, [&](const proto::BackupFile& file) {
+      const Result<void> result = verify_file(target_, file);
+      return !result && result.error().code != ErrorCode::unavailable;
+    }));
     RETURN_IF_ERROR(mark_damaged_files(files));
   }
   RETURN_IF_ERROR(merged);

@@ -67,6 +67,9 @@ class ArchiveWriter {
   Result<void> claim_archive(const WriterIdentity& identity, const HistorySource& confirm_history);
   Result<void> remove_unlisted_files();
   Result<void> store_claim(bool has_shorter_retention);
+  // Keeps those of the suspected `files` that fail again while the target is present.
+  Result<void> confirm_damage(std::vector<BackupFilePtr>& files,
+                              const std::function<bool(const proto::BackupFile&)>& is_damaged) const;
   Result<void> mark_damaged_files(std::span<const BackupFilePtr> files);
   // Fails unless the target still holds this archive, as a mount can change that.
   Result<void> check_target() const;

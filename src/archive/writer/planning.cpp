@@ -35,6 +35,34 @@ void erase_gaps(proto::ArchiveState& state, const Predicate& is_obsolete) {
   gaps.erase(std::remove_if(gaps.begin(), gaps.end(), is_obsolete), gaps.end());
 }
 
+// Adds the open gap of the versions that need the damaged `file`, in place of an earlier one.
+void set_damage_gap(const proto::BackupFile& file, proto::ArchiveState& state) {
+  const bool is_log = is_log_file(file);
+  const Version first_version = is_log ? file.after_version() + 1 : std::max(file.version(), file.min_version());
+  const std::uint64_t first_time_ms = is_log ? file.first_time_ms() : file.time_ms();
+  proto::ArchiveGap gap;
+  gap.set_is_import(true);
+  gap.set_is_damage(true);
+  gap.set_first_version(std::min(first_version, state.last_version() + 1));
+  gap.set_previous_time_ms(std::min(std::max<std::uint64_t>(first_time_ms, 1) - 1, state.last_time_ms()));
+  gap.mutable_range()->set_begin(file.begin());
+  gap.mutable_range()->set_end(is_log ? std::string(kKeySpaceEnd) : file.end());
+  gap.set_copy_version(file.version());
+  erase_gaps(state, [&](const proto::ArchiveGap& other) {
+    if (!other.is_damage() || other.copy_version() != gap.copy_version() ||
+        other.range().begin() != gap.range().begin() || other.range().end() != gap.range().end()) {
+      return false;
+    }
+    gap.set_first_version(std::min(gap.first_version(), other.first_version()));
+    gap.set_previous_time_ms(std::min(gap.previous_time_ms(), other.previous_time_ms()));
+    return true;
+  });
+  *state.add_gaps() = gap;
+  std::stable_sort(
+      state.mutable_gaps()->begin(), state.mutable_gaps()->end(),
+      [](const auto& first, const auto& second) { return first.first_version() < second.first_version(); });
+}
+
 }  // namespace
 
 std::vector<KeyRange> list_missing_ranges(const ArchiveManifest& manifest, const proto::ArchiveGap& gap,
@@ -61,21 +89,22 @@ void close_covered_gaps(const ArchiveManifest& manifest, Version unreadable_vers
   });
 }
 
-void add_damage_gap(const proto::BackupFile& file, proto::ArchiveState& state) {
-  const bool is_log = is_log_file(file);
-  const Version first_version = is_log ? file.after_version() + 1 : std::max(file.version(), file.min_version());
-  const std::uint64_t first_time_ms = is_log ? file.first_time_ms() : file.time_ms();
-  proto::ArchiveGap& gap = *state.add_gaps();
-  gap.set_is_import(true);
-  gap.set_is_damage(true);
-  gap.set_first_version(std::min(first_version, state.last_version() + 1));
-  gap.set_previous_time_ms(std::min(std::max<std::uint64_t>(first_time_ms, 1) - 1, state.last_time_ms()));
-  gap.mutable_range()->set_begin(file.begin());
-  gap.mutable_range()->set_end(is_log ? std::string(kKeySpaceEnd) : file.end());
-  gap.set_copy_version(file.version());
-  std::stable_sort(
-      state.mutable_gaps()->begin(), state.mutable_gaps()->end(),
-      [](const auto& first, const auto& second) { return first.first_version() < second.first_version(); });
+void plan_damage_marks(const ArchiveManifest& manifest, std::span<const BackupFilePtr> files,
+                       proto::BackupManifest& update) {
+  proto::BackupManifest marks = manifest.get_header();
+  marks.set_previous_checksum(0);
+  for (const BackupFilePtr& file : files) {
+    proto::BackupFile marked = *file;
+    marked.set_is_damaged(true);
+    for (proto::BackupManifest* difference : {&marks, &update}) {
+      *(is_log_file(marked) ? difference->add_log_files() : difference->add_files()) = marked;
+    }
+    set_damage_gap(marked, *update.mutable_state());
+  }
+  // A follower must not see an open gap that later files already cover.
+  ArchiveManifest marked_manifest = manifest;
+  marked_manifest.apply_update(std::move(marks));
+  close_covered_gaps(marked_manifest, /*unreadable_version=*/0, *update.mutable_state());
 }
 
 std::vector<KeyRange> list_stale_ranges(const ArchiveManifest& manifest, const ArchivePolicy& policy) {

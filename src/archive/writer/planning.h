@@ -25,8 +25,10 @@ std::vector<KeyRange> list_missing_ranges(const ArchiveManifest& manifest, const
 // Sets the end of each gap in `state` that has all its files, and removes those that then hold no version.
 // An import needs the files of its own version, unless that is `unreadable_version`.
 void close_covered_gaps(const ArchiveManifest& manifest, Version unreadable_version, proto::ArchiveState& state);
-// Adds the gap of the versions that need the damaged `file`.
-void add_damage_gap(const proto::BackupFile& file, proto::ArchiveState& state);
+// Marks `files` of `manifest` as damaged in the difference `update`, and sets the gaps of the versions that need them.
+// They stay listed, since their intact blocks still serve reads.
+void plan_damage_marks(const ArchiveManifest& manifest, std::span<const BackupFilePtr> files,
+                       proto::BackupManifest& update);
 
 std::vector<KeyRange> list_stale_ranges(const ArchiveManifest& manifest, const ArchivePolicy& policy);
 // Returns consecutive log files, or none.

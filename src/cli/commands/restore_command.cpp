@@ -69,6 +69,12 @@ class RestoreCommand {
       text += fmt::format("\nrestorable: versions {} to {} ({} to {})", interval.min_version, interval.max_version,
                           format_time(interval.min_time_ms), format_time(interval.max_time_ms));
     }
+    json["lost_intervals"] = Json::array();
+    for (const auto& [min_version, max_version] : archive_.list_lost_versions()) {
+      json["lost_intervals"].push_back({{"min_version", min_version}, {"max_version", max_version}});
+      text += fmt::format("\nincomplete: versions {} to {} lack a range that the cluster had lost", min_version,
+                          max_version);
+    }
     if (const Version newest = summary.partial_intervals.back().max_version;
         newest > summary.intervals.back().max_version) {
       text += fmt::format("\nrestorable apart from the ranges of uncopied imports: through version {}", newest);

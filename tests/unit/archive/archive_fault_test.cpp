@@ -101,6 +101,57 @@ TEST_F(ArchiveFaultTest, AbsentTargetMarksNoFile) {
   EXPECT_EQ(open_reader()->get_summary().intervals.at(0).max_version, version);
 }
 
+TEST_F(ArchiveFaultTest, BriefAbsenceOfTargetMarksNoFile) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(30);
+  const auto objects = target->objects;
+  for (int first_index = 0; first_index < 8; ++first_index) {
+    for (int absent_count = 1; absent_count < 40; ++absent_count) {
+      target->objects = objects;
+      ASSERT_TRUE(open_writer());
+      target->is_mounted = [&, index = -first_index] mutable { return ++index <= 0 || index > absent_count; };
+      std::ignore = first_index % 2 == 0 && writer->mark_missing_files();
+      std::ignore = writer->merge_log();
+      target->is_mounted = [] { return true; };
+      ASSERT_EQ(open_reader()->get_summary().intervals.at(0).max_version, version)
+          << "first_index=" << first_index << " absent_count=" << absent_count;
+    }
+  }
+}
+
+TEST_F(ArchiveFaultTest, WriterReopensGapThatEarlierReleaseClosedWithoutCopy) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(2);
+  target->objects.erase(get_file_name(*writer->inspect_manifest(&ArchiveManifest::list_files).front()));
+  ASSERT_EQ(writer->mark_missing_files().value().size(), 1);
+  // Release 0.3.0 takes the marked file for the copy that ends the gap.
+  ManifestStore store(*target);
+  ASSERT_TRUE(store.load_updates());
+  proto::BackupManifest update = store.get_manifest().get_header();
+  update.mutable_state()->clear_gaps();
+  ASSERT_TRUE(store.append_update(update));
+
+  ASSERT_TRUE(open_writer());
+  copy_missing_rows();
+  EXPECT_EQ(open_reader()->get_summary().intervals.back().max_version, version);
+  check_restorable_versions();
+}
+
+TEST_F(ArchiveFaultTest, ReaderExcludesMissingLogFileThatNoWriterHasMarked) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(4);
+  const std::unique_ptr<ArchiveReader> reader = open_reader();
+  EXPECT_EQ(reader->exclude_missing_log_files(), false);
+  target->objects.erase(get_file_name(*writer->inspect_manifest(&ArchiveManifest::get_log_files).at(4)));
+  EXPECT_EQ(reader->exclude_missing_log_files(), true);
+  archive_writes(1);
+  const ArchiveSummary summary = reader->refresh_summary().value();
+  EXPECT_EQ(summary.intervals.back().max_version, 3);
+  ASSERT_EQ(summary.log_intervals.size(), 2);
+  EXPECT_EQ(summary.log_intervals[1].after_version, 4);
+  EXPECT_EQ(summary.log_intervals[1].last_version, version);
+}
+
 TEST_F(ArchiveFaultTest, MergesContinueAfterADamagedLogFile) {
   ASSERT_TRUE(start_archive());
   archive_writes(60);

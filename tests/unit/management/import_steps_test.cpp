@@ -2,11 +2,13 @@
 
 #include <absl/functional/function_ref.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
 
 #include "common/bytes.h"
+#include "protocol/cluster_version.h"
 #include "protocol/import_jobs.h"
 #include "protocol/release.h"
 #include "protocol/topology_difference.h"
@@ -94,6 +96,27 @@ class ImportStepsTest : public testing::Test {
   ClusterView view_;
   Request request_;
 };
+
+// Expected to fail: the topology is bounded, so it lists only the newest published parts.
+TEST_F(ImportStepsTest, ExpectedFailureRecognizesPartAfterManyLaterImports) {
+  create_cluster(3, 1);
+  proto::Topology topology = *view_.topology;
+  topology.set_cluster_version(kClusterVersion4);
+  proto::ImportJob& job = *topology.add_imports() = request_.job();
+  job.set_id(1);
+  job.set_state(proto::ImportJob::PUBLISHED);
+  proto::ImportPart& part = *job.add_parts();
+  const auto is_first_part_known = [&] {
+    request_.mutable_part()->set_fingerprint(0);
+    return describe_import({.topology = std::make_shared<proto::Topology>(topology)}, request_).has_published_part();
+  };
+  for (std::uint64_t fingerprint = 0; fingerprint < 5000; ++fingerprint) {
+    part.set_fingerprint(fingerprint);
+    record_published_parts(job.id(), /*version=*/fingerprint + 2, topology);
+    if (fingerprint == 4095) ASSERT_TRUE(is_first_part_known());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_first_part_known()), "is_first_part_known");
+}
 
 TEST_F(ImportStepsTest, OnePartFillsHundredsOfServersEvenly) {
   create_cluster(699, 1);

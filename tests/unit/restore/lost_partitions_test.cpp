@@ -43,6 +43,18 @@ TEST_F(LostPartitionsTest, ReadOfLostRangeFails) {
   EXPECT_EQ(restore_rows(*open_reader(), version, {"c", "\xff"}).value(), (ModelRows{{"z", "value"}}));
 }
 
+TEST_F(LostPartitionsTest, ListsVersionsThatLackALostRange) {
+  archive_commits(2);
+  const Version first_version = archive_import(/*is_lost=*/true);
+  archive_commits(2);
+  const Version refill_version = archive_import(/*is_lost=*/false);
+  archive_commits(2);
+  const Version second_version = archive_import(/*is_lost=*/true);
+  archive_commits(2);
+  EXPECT_THAT(open_reader()->list_lost_versions(),
+              testing::ElementsAre(std::pair(first_version, refill_version - 1), std::pair(second_version, version)));
+}
+
 TEST_F(LostPartitionsTest, ReadOfImportFailsWithoutItsVisitor) {
   archive_import(/*is_lost=*/false);
   const auto visit_commit = [](const ArchivedCommit& /*commit*/) { return Result<void>(); };
