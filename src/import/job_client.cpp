@@ -9,6 +9,8 @@ namespace {
 constexpr int kMaxServerSlotCount = 4;
 constexpr int kMaxClientSlotCount = 128;
 constexpr Duration kRefreshInterval = 500ms;
+// A server reports a stalled disk early, so that the import can continue without it. Two such replicas are awaited.
+constexpr Duration kDiskStallAllowance = 50s;
 
 bool is_permanent(ErrorCode code) { return client::is_request_error(code) || code == ErrorCode::cancelled; }
 
@@ -117,14 +119,26 @@ Future<proto::StagingReply> JobClient::send_staging_request(std::string server_n
   if (!connections_) connections_.emplace(core_->get_loop(), core_->get_dispatcher().get_connections().get_identity());
   message->mutable_staging_request()->set_job_id(job_id_);
   message->mutable_staging_request()->set_server_name(server_name);
+  // The error of a WRITE may be that of a relay server. The FIND of the next attempt identifies it.
+  const bool is_direct = message->staging_request().kind() != proto::StagingRequest::WRITE;
   const Promise<proto::StagingReply> promise;
   connections_->send_request(address->second, std::move(message),
                              [promise](Result<proto::StagingReply> reply) { promise.set_result(std::move(reply)); });
   Result<proto::StagingReply> reply = co_await promise.get_future();
+  if (!reply && reply.error().code == ErrorCode::io_error && is_direct) {
+    std::ignore = co_await report_slow_server(server_name);
+  }
   if (!reply && !is_permanent(reply.error().code)) {
     reply.error().message = fmt::format("table server {}: {}", server_name, reply.error().message);
   }
   co_return reply;
+}
+
+Future<void> JobClient::report_slow_server(std::string server_name) {
+  if (contains_name(state_->job().slow_servers(), server_name)) co_return {};
+  proto::ImportRequest request;
+  request.set_slow_server(std::move(server_name));
+  co_return co_await send_step(proto::ImportRequest::REPORT_SLOW_SERVER, std::move(request));
 }
 
 Future<void> JobClient::acquire_slot(Slots& slots, int max_count) {
@@ -156,7 +170,9 @@ void JobClient::release_slots(const std::vector<std::string>& server_names) {
 
 Instant JobClient::get_time() const { return core_->get_loop().get_time(); }
 
-Instant JobClient::compute_deadline() const { return core_->compute_deadline(timeout_); }
+Instant JobClient::compute_deadline(const Error& cause) const {
+  return core_->compute_deadline(timeout_) + (cause.code == ErrorCode::io_error ? kDiskStallAllowance : 0s);
+}
 
 Future<void> JobClient::wait_for_retry(Error cause, Instant deadline, Duration delay) {
   if (is_closed_ || core_->is_closed()) co_return make_cancellation();

@@ -62,14 +62,16 @@ class JobClient {
   Future<void> refresh_state();
   Result<void> check_job() const;
 
-  // Sets the job and the server of `message`. An error names the server.
+  // Sets the job and the server of `message`. An error names the server, which is reported as slow if its disk fails.
   Future<proto::StagingReply> send_staging_request(std::string server_name, std::shared_ptr<proto::Message> message);
+  Future<void> report_slow_server(std::string server_name);
   // Each server has a few slots, and the client has a limit on all. `server_names` are ascending.
   Future<void> acquire_slots(std::vector<std::string> server_names);
   void release_slots(const std::vector<std::string>& server_names);
 
   Instant get_time() const;
-  Instant compute_deadline() const;
+  // Returns the end of the retries after the first error, `cause`.
+  Instant compute_deadline(const Error& cause) const;
   // Fails with `cause` if that is permanent, and with `timeout` after `deadline`.
   Future<void> wait_for_retry(Error cause, Instant deadline, Duration delay);
 

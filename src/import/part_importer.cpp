@@ -256,7 +256,7 @@ Future<void> PartImporter::stage_file(std::shared_ptr<proto::Message> message) {
     client_.release_slots(server_names);
     if (result) co_return {};
     // An overloaded server is writing other files.
-    if (!deadline || result.error().code == ErrorCode::overloaded) deadline = client_.compute_deadline();
+    if (!deadline || result.error().code == ErrorCode::overloaded) deadline = client_.compute_deadline(result.error());
     CO_RETURN_IF_ERROR(co_await client_.wait_for_retry(result.error(), *deadline, delay));
     CO_RETURN_IF_ERROR(co_await client_.refresh_state());
   }
@@ -309,10 +309,8 @@ Future<void> PartImporter::record_delays(std::vector<std::string> chain_names, p
   }
   const std::optional<std::string> slow_name = slow_server_detector_.add_file(delays, client_.get_time());
   if (!slow_name) co_return {};
-  Request request;
-  request.set_slow_server(*slow_name);
   // After a failure the import continues with that server, and the next window reports it again.
-  std::ignore = co_await client_.send_step(Request::REPORT_SLOW_SERVER, std::move(request));
+  std::ignore = co_await client_.report_slow_server(*slow_name);
   co_return {};
 }
 

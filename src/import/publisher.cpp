@@ -151,7 +151,7 @@ Future<Version> publish_staged_job(JobClient& client, std::function<void(std::st
     if (sealed_count > max_sealed_count) deadline.reset();
     max_sealed_count = std::max(max_sealed_count, sealed_count);
     const bool is_working = result.error().code == ErrorCode::conflict;
-    if (!is_working && !deadline) deadline = client.compute_deadline();
+    if (!is_working && !deadline) deadline = client.compute_deadline(result.error());
     if (delay == kMaxPollInterval) report_wait("waiting to publish: " + result.error().message);
     CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), is_working ? Instant::max() : *deadline, delay));
     CO_RETURN_IF_ERROR(co_await client.send_step(proto::ImportRequest::QUERY));

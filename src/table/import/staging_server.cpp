@@ -17,6 +17,9 @@ constexpr Duration kSlotDuration = 30s;
 // Only senders without a slot can exceed it.
 constexpr std::size_t kMaxQueuedBytes = 2 * kSlotCount * kMaxStagedFileBytes;
 constexpr Duration kStallTimeout = 60s;
+// An importer continues without a server on which one disk operation takes this long.
+constexpr Duration kDiskTimeout = 10s;
+constexpr Duration kDiskCheckInterval = 1s;
 constexpr std::size_t kCallOverheadBytes = 4096;
 
 Result<const proto::ImportJob*> find_active_job(const ShardView& view, std::uint64_t job_id) {
@@ -70,7 +73,9 @@ StagingServer::StagingServer(Host& host, ShardState& state, const Identity& iden
       sealer_(sealer_loop_, state, identity),
       connections_(loop_, identity),
       server_(host, loop_, Service::staging, identity, kStagingIdleTimeout, Role::read_write,
-              {.handle_message = std::bind_front(&StagingServer::handle_message, this)}) {
+              {.handle_message = std::bind_front(&StagingServer::handle_message, this)}),
+      stall_timer_(loop_.create_timer([this] { fail_stalled_calls(); })),
+      disk_queues_(kWriteLoopCount + 1) {
   for (int index = 0; index < kWriteLoopCount; ++index)
     write_loops_.push_back(&host.create_loop(fmt::format("import-write-{}", index)));
 }
@@ -91,6 +96,7 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
   Request& request = *call->message->mutable_staging_request();
   if (request.server_name() != server_name_)
     return make_error(ErrorCode::unavailable, "its address belongs to {}", server_name_);
+  RETURN_IF_ERROR(check_disk_progress());
   if (queued_bytes_ > kMaxQueuedBytes)
     return make_error(ErrorCode::overloaded, "it has {} bytes to stage", queued_bytes_);
   const ShardViewPtr view = state_.view.get_value();
@@ -120,14 +126,48 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
       complete_step(*call, std::move(reply));
     });
   }
-  const bool is_for_sealer = request.kind() != Request::WRITE;
-  (is_for_sealer ? sealer_loop_ : *write_loops_[++call_count_ % write_loops_.size()]).post([this, call] {
-    loop_.post([this, call, reply = execute_request(call->message->staging_request())] {
+  post_call(call);
+  return {};
+}
+
+void StagingServer::post_call(const std::shared_ptr<Call>& call) {
+  const bool is_for_sealer = call->message->staging_request().kind() != Request::WRITE;
+  const std::size_t index = is_for_sealer ? write_loops_.size() : ++call_count_ % write_loops_.size();
+  if (!has_disk_calls()) stall_timer_->start(kDiskCheckInterval);
+  DiskQueue& queue = disk_queues_[index];
+  if (queue.calls.empty()) queue.progress_time = loop_.get_time();
+  queue.calls.push_back(call);
+  (is_for_sealer ? sealer_loop_ : *write_loops_[index]).post([this, call, &queue] {
+    loop_.post([this, call, &queue, reply = execute_request(call->message->staging_request())] {
+      std::erase(queue.calls, call);
+      queue.progress_time = loop_.get_time();
       call->delays_us.front() = (loop_.get_time() - call->arrival_time) / 1us;
       complete_step(*call, reply);
     });
   });
-  return {};
+}
+
+bool StagingServer::has_disk_calls() const {
+  return std::ranges::any_of(disk_queues_, [](const DiskQueue& queue) { return !queue.calls.empty(); });
+}
+
+Result<void> StagingServer::check_disk_progress() const {
+  // While a write of the log's records hangs, the server does not even learn of a new job.
+  Instant start_time = state_.write_start_time;
+  for (const DiskQueue& queue : disk_queues_) {
+    if (!queue.calls.empty()) start_time = std::min(start_time, queue.progress_time);
+  }
+  if (start_time > loop_.get_time() - kDiskTimeout) return {};
+  return make_error(ErrorCode::io_error, "an operation on its row disk has taken over {} s", to_seconds(kDiskTimeout));
+}
+
+void StagingServer::fail_stalled_calls() {
+  if (has_disk_calls()) stall_timer_->start(kDiskCheckInterval);
+  const Result<void> progress = check_disk_progress();
+  if (progress) return;
+  for (const DiskQueue& queue : disk_queues_) {
+    for (const std::shared_ptr<Call>& call : queue.calls) send_reply(*call, std::unexpected(progress.error()));
+  }
 }
 
 Result<void> StagingServer::grant_slot(const std::string& file_name) {
@@ -173,11 +213,16 @@ void StagingServer::complete_step(Call& call, Result<proto::StagingReply> reply)
     call.reply->mutable_delays_us()->Assign(call.delays_us.begin(), call.delays_us.end());
     call.reply->set_duration_us((loop_.get_time() - call.arrival_time) / 1us);
   }
+  send_reply(call, std::move(call.reply));
+}
+
+void StagingServer::send_reply(Call& call, Result<proto::StagingReply> reply) {
+  if (std::exchange(call.is_answered, true)) return;
   proto::Message message;
-  if (call.reply) {
-    *message.mutable_staging_reply() = std::move(*call.reply);
+  if (reply) {
+    *message.mutable_staging_reply() = std::move(*reply);
   } else {
-    encode_error(call.reply.error(), *message.mutable_staging_reply()->mutable_error());
+    encode_error(reply.error(), *message.mutable_staging_reply()->mutable_error());
   }
   server_.send_message(call.channel_id, message);
 }

@@ -288,16 +288,37 @@ TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
   EXPECT_EQ(require_value(wait_for(snapshot.get("p/z199"))), "imported");
 }
 
-// Expected to fail: only completed files can prove a replica slow.
-TEST_F(ImportTest, ExpectedFailureContinuesWithoutReplicaWhoseDiskHangs) {
+TEST_F(ImportTest, ContinuesWithoutReplicaWhoseDiskHangs) {
   begin_parts(3, 1);
   get_table(0).row_faults.is_flush_stalled = true;
   Future<void> part = stage_part(0);
   run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(part.await_ready()), "await_ready");
+  EXPECT_TRUE(part.await_ready());
   get_table(0).row_faults.is_flush_stalled = false;
   require_value(wait_for(std::move(part)));
   require_value(publish_job());
+}
+
+TEST_F(ImportTest, PublishesWithoutReplicaWhoseDiskHangsDuringMerge) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_overlapping_runs(3)));
+  get_table(0).row_faults.is_flush_stalled = true;
+  const Duration start_time = get_time();
+  require_value(publish_job());
+  EXPECT_LT(get_time() - start_time, 15s);
+  get_table(0).row_faults.is_flush_stalled = false;
+  EXPECT_EQ(get_value(*database_, "p/z2"), "imported");
+}
+
+TEST_F(ImportTest, WaitsWhileAllDisksHang) {
+  begin_parts(3, 1, /*timeout=*/5s);
+  for (Machine& table : get_cluster().get_tables()) table.row_faults.is_flush_stalled = true;
+  Future<void> part = stage_part(0);
+  run_for(50s);
+  for (Machine& table : get_cluster().get_tables()) table.row_faults.is_flush_stalled = false;
+  require_value(wait_for(std::move(part)));
+  require_value(publish_job());
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
 }
 
 TEST_F(ImportTest, KeepsReplicasThatAreEquallySlow) {
