@@ -333,7 +333,10 @@ class FollowerSteps {
       return make_error(ErrorCode::invalid_argument, "the cluster follows backup {:016x}, not backup {:016x}",
                         position.state.backup_id, summary.backup_id);
     }
-    return Follower(database_, *archive_, options_, position).replay_archive();
+    Result<void> result = Follower(database_, *archive_, options_, position).replay_archive();
+    // The replay takes its arguments from the archive and the cluster, which the writer and other followers change.
+    if (!result && result.error().code == ErrorCode::invalid_argument) result.error().code = ErrorCode::aborted;
+    return result;
   }
 
   Result<void> load_rows(const RestoreState& state) {

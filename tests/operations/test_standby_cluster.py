@@ -1,7 +1,9 @@
 """`tillerkv restore --follow` and `tillerkv promote`."""
 
 import contextlib
+import fcntl
 import itertools
+import json
 import os
 import resource
 import signal
@@ -353,4 +355,50 @@ def test_promotion_ignores_reports_that_were_sent_before_it(start_cluster, tmp_p
             fifo.unlink()
             with BackgroundCommand(standby, "restore", archive, "--follow"):
                 assert promotion.wait(300) == 0
+    assert read_rows(standby) == read_rows(source)
+
+
+def archive_in_new_log_files(source, archive, *arguments):
+    """Runs a command that commits, and returns the log files that hold it."""
+    earlier_paths = set(archive.glob("*.log"))
+    with start_archiver(source, archive):
+        wait_for_version(archive, require_success(source, *arguments)["version"])
+    return sorted(set(archive.glob("*.log")) - earlier_paths)
+
+
+def test_reload_advances_version_before_its_rows_appear(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        pass
+    source_version, path = 1 << 50, tmp_path / "rows.jsonl"
+    path.write_text(json.dumps({"key": "p/1", "value": "sword", "snapshot_version": source_version}))
+    for log_path in archive_in_new_log_files(source, archive, "import", "--prefix", "p/", path):
+        log_path.unlink()
+
+    def get_version_with_row():
+        with contextlib.suppress(tillerkv.Error), db.snapshot(allow_stale=True, timeout=5) as snapshot:
+            return snapshot.get(b"p/1") and snapshot.version
+
+    with start_archiver(source, archive), tillerkv.connect(standby.addresses) as db:
+        with BackgroundCommand(standby, "restore", archive, "--follow"):
+            assert wait_until(get_version_with_row, "the reload", timeout=300) > source_version
+
+
+def test_follower_outlasts_log_file_that_is_marked_during_its_read(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        pass
+    log_path = archive_in_new_log_files(source, archive, "set", "key", "value")[-1]
+    with log_path.open("r+b") as file:
+        # The lease blocks the follower's open(). Its notification is a signal that is ignored by default.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with BackgroundCommand(standby, "restore", archive, "--follow") as follower:
+            wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the read", timeout=300)
+            log_path.unlink()
+            file.truncate(0)
+            with start_archiver(source, archive):
+                file.close()
+                require_success(standby, "promote")
+            assert follower.process.wait(300) == 0
     assert read_rows(standby) == read_rows(source)

@@ -1,5 +1,8 @@
 #include "leader/pipeline/archive_replay.h"
 
+#include "protocol/import_jobs.h"
+#include "protocol/validation.h"
+
 namespace tillerkv {
 
 Result<void> ArchiveReplay::check_condition(const proto::CursorCondition& condition, const RestoreState& state) const {
@@ -32,6 +35,11 @@ Result<void> ArchiveReplay::check_import_step(const proto::AdminRequest& request
   if (request.has_cursor_condition()) return check_condition(request.cursor_condition(), state);
   if (!state.is_standby || step == proto::ImportRequest::ABORT) return {};
   return make_error(ErrorCode::invalid_argument, "{}", state.make_refusal().message);
+}
+
+void ArchiveReplay::handle_import_job(const proto::ImportJob& job, const RestoreState& state) {
+  if (!state.is_standby || !is_job_active(job) || job.parts().empty()) return;
+  resolver_.advance_version(std::min(job.parts(0).fingerprint(), kMaxBackupVersion) + state.skipped_count);
 }
 
 }  // namespace tillerkv

@@ -17,6 +17,9 @@ class ArchiveReplay {
   Result<void> replay_mutations(const RequestView& request, const RestoreState& state);
   // Only a follower imports into a standby cluster, and it imports into no other cluster.
   Result<void> check_import_step(const proto::AdminRequest& request, const RestoreState& state) const;
+  // Moves the cluster's version past that of the rows that a follower's `job` is loading. Every importer reads its job
+  // before it publishes it, so no promotion can find those rows at a lower version.
+  void handle_import_job(const proto::ImportJob& job, const RestoreState& state);
   // A publication moves the cursor without writing its row.
   void handle_publication() { cursor_.reset(); }
   // Absent unless the newest write is a REPLAY of this leadership.

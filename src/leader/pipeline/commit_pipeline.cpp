@@ -341,6 +341,7 @@ void CommitPipeline::execute_import_step(const RequestView& request, proto::Comm
   if (result) {
     result = administration_.execute_import_step(request.admin->import_step(), seal_publication,
                                                  *reply.mutable_import_state());
+    archive_replay_.handle_import_job(reply.import_state().job(), administration_.get_restore_state());
   }
   if (!result) encode_error(result.error(), *reply.mutable_error());
   needs_batch_ = true;
