@@ -344,7 +344,8 @@ void CommitPipeline::execute_import_step(const RequestView& request, proto::Comm
     archive_replay_.handle_import_job(reply.import_state().job(), administration_.get_restore_state());
   }
   if (!result) encode_error(result.error(), *reply.mutable_error());
-  needs_batch_ = true;
+  // A writer's reports must not advance the version of an idle cluster.
+  needs_batch_ |= !request.admin->import_step().has_archive_report();
 }
 
 void CommitPipeline::update_reservations(const PendingRequest& pending, proto::CommitReply& reply) {

@@ -112,10 +112,13 @@ ClusterView TableManager::create_view() const {
 
 Result<void> TableManager::update_archives(const proto::ImportRequest& request) {
   if (request.has_archive_report()) archives_.add_report(request.archive_report(), loop_.get_time());
-  const std::optional<proto::Topology> next = archives_.plan_topology(*log_.get_topology(), loop_.get_time());
-  if (next && log_.can_change_topology()) {
-    log_.append_topology(*next);
-  } else if (next && request.has_archive_report()) {
+  const Instant now = loop_.get_time();
+  if (log_.can_change_topology()) {
+    committed_topology_ = log_.get_topology();
+    if (auto next = archives_.plan_topology(*committed_topology_, now)) log_.append_topology(std::move(*next));
+  }
+  // The reply to a report waits for no batch, and must prove that the next leader knows the archive.
+  if (request.has_archive_report() && (!committed_topology_ || archives_.plan_topology(*committed_topology_, now))) {
     return make_error(ErrorCode::overloaded, "a topology change is being committed");
   }
   return {};
