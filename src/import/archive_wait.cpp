@@ -23,7 +23,7 @@ Result<void> poll_archives(const client::RawClient& client, Version version, con
     for (const auto& [id, time] : working_times) states[id] = "has stopped";
     for (const proto::ArchiveReport& report : reply->archive_reports()) {
       const std::uint64_t id = report.archive_id();
-      if (report.max_version() >= version) complete_ids.insert(id);
+      if (report.max_version() >= version || report.is_one_time()) complete_ids.insert(id);
       if (report.cluster_version() < version) {
         states[id] = "has not answered yet";
       } else if (report.copy_error().empty()) {

@@ -3,9 +3,11 @@
 import contextlib
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
+import tillerkv
 from cluster_harness import TIMEOUT, create_value, start_fault_cluster
 from local_cluster import wait_until
 
@@ -69,3 +71,25 @@ def test_purge_waits_for_stopped_server_and_removes_cleared_values(cluster):
         table.start_if_stopped()
     cluster.write_row()
     assert run_transaction(lambda tx: tx.get_many(kept_keys + purged_keys)) == expected_values
+
+
+def test_purge_ends_snapshot_that_never_closes(cluster):
+    key = b"player/1/email"
+    cluster.database.run(lambda tx: tx.set(key, create_value(key, VALUE_BYTES)), timeout=TIMEOUT)
+    with cluster.database.snapshot(timeout=TIMEOUT) as snapshot:
+        cluster.database.run(lambda tx: tx.clear(key), timeout=TIMEOUT)
+        command = ("purge", "--prefix", "player/1/", "--timeout", 30)
+        wait_until(lambda: cluster.run_command(*command).returncode == 0, "a purge", timeout=200)
+        with pytest.raises(tillerkv.TransactionTooOldError):
+            snapshot.get(key)
+    assert [list_files_with_values(table, [key]) for table in cluster.tables] == [[], [], []]
+
+
+def test_purge_does_not_end_backup(cluster, tmp_path):
+    cluster.write_mebibytes(20)
+    command = cluster.build_command("backup", tmp_path / "backup", "--max-mib-per-second", 1, "--timeout", TIMEOUT)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as backup:
+        assert "copied" in backup.stderr.readline()
+        while backup.poll() is None:
+            cluster.run_command("purge", "--prefix", "player/1/", "--timeout", 8)
+        assert backup.returncode == 0, backup.stderr.read()

@@ -133,6 +133,7 @@ Result<bool> ContinuousBackup::report_to_leader() {
   std::unique_lock lock(mutex_);
   report.set_max_version(progress_ ? progress_->max_version : 0);
   report.set_copy_error(copy_error_);
+  report.set_is_pinning(is_pinning_);
   lock.unlock();
   RETURN_IF_ERROR(send_archive_report(client_, std::move(report)));
   lock.lock();
@@ -167,6 +168,7 @@ void ContinuousBackup::pin_imports() {
   const std::vector<proto::ArchiveGap> gaps = writer_.inspect_manifest(list_open_gaps);
   const auto oldest = std::ranges::find_if(gaps, is_import_gap);
   import_pin_ = oldest == gaps.end() ? nullptr : std::make_unique<VersionPin>(client_, oldest->copy_version());
+  is_pinning_ = import_pin_ != nullptr;
 }
 
 Result<bool> ContinuousBackup::copy_gap_rows() {

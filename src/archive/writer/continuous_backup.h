@@ -53,6 +53,7 @@ class ContinuousBackup {
   client::RawClient client_;
   LogReceiver receiver_;
   std::unique_ptr<VersionPin> import_pin_;
+  std::atomic<bool> is_pinning_ = false;
   bool may_have_orphans_ = true;
   Instant next_planning_time_;
   std::atomic<bool> has_checked_files_ = false;

@@ -1,13 +1,35 @@
 #include "archive/writer/one_time_backup.h"
 
+#include <condition_variable>
 #include <random>
+#include <thread>
 
 #include "archive/format/row_file.h"
 #include "archive/manifest_store.h"
 #include "archive/writer/target_claim.h"
 #include "archive/writer/version_pin.h"
+#include "import/archive_wait.h"
 
 namespace tillerkv {
+namespace {
+
+constexpr Duration kReportInterval = 1s;
+
+// Keeps a purge from revoking the backup's pin.
+void report_until_stopped(const std::stop_token& stop_token, const Database& database, std::uint64_t backup_id) {
+  proto::ArchiveReport report;
+  report.set_archive_id(backup_id);
+  report.set_is_pinning(true);
+  report.set_is_one_time(true);
+  std::mutex mutex;
+  std::condition_variable_any condition;
+  for (std::unique_lock lock(mutex); !stop_token.stop_requested();) {
+    std::ignore = send_archive_report({database, /*timeout=*/2 * kReportInterval}, report);
+    condition.wait_for(lock, stop_token, kReportInterval, [] { return false; });
+  }
+}
+
+}  // namespace
 
 Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target& target,
                                              const TransferOptions& options) {
@@ -22,6 +44,7 @@ Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target&
   const VersionPin pin(client, version);
   // Without this check, a missing role would be reported only after many user rows have been copied.
   RETURN_IF_ERROR(check_backup_role(client, version));
+  const std::jthread reporter(report_until_stopped, source.databases.front(), backup_id);
 
   proto::BackupManifest manifest;
   manifest.set_backup_id(backup_id);

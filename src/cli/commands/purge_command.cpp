@@ -8,6 +8,7 @@
 #include "cli/commands/commands.h"
 #include "cli/support/client_options.h"
 #include "client/raw_client.h"
+#include "import/job_client.h"
 #include "table/client/purge_progress.h"
 
 namespace tillerkv::cli {
@@ -16,6 +17,7 @@ namespace {
 constexpr Duration kQueryTimeout = 10s;
 constexpr Duration kStatusTimeout = 2s;
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kBackupReportTimeout = 10s;
 constexpr std::size_t kMaxListedServerCount = 5;
 
 struct PurgeArguments {
@@ -24,11 +26,26 @@ struct PurgeArguments {
   Duration timeout = 1h;
 };
 
-Result<Version> confirm_version(const PurgeArguments& arguments) {
-  const Result<Database> database = connect_client({.node_addresses = arguments.node_addresses});
-  RETURN_IF_ERROR(database);
-  return client::RawClient(*database, std::min<Duration>(arguments.timeout, 30s)).confirm_version().wait();
-}
+// Lets open snapshots delay the purge for half of its timeout. A backup can delay it for longer.
+class RevocationPolicy {
+ public:
+  RevocationPolicy(const Database& database, Duration purge_timeout)
+      : client_(database, kStatusTimeout), start_time_(std::chrono::steady_clock::now() + purge_timeout / 2) {}
+
+  bool check_revocation() {
+    const Result<proto::ImportReply> reply = query_imports(client_).wait();
+    const Instant now = std::chrono::steady_clock::now();
+    // A new leader has not received the reports at once.
+    if (!reply || std::ranges::any_of(reply->archive_reports(), &proto::ArchiveReport::is_pinning)) {
+      start_time_ = std::max(start_time_, now + kBackupReportTimeout);
+    }
+    return now >= start_time_;
+  }
+
+ private:
+  client::RawClient client_;
+  Instant start_time_;
+};
 
 // Returns what remains to be done, or an empty string.
 Result<std::string> run_round(const ClusterState& state, PurgeProgress& progress) {
@@ -68,12 +85,17 @@ Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
                       quote_key(arguments.prefix));
   }
   const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
-  const Result<Version> version = confirm_version(arguments);
+  const Result<Database> database = connect_client({.node_addresses = arguments.node_addresses});
+  RETURN_IF_ERROR(database);
+  RevocationPolicy revocation(*database, arguments.timeout);
+  const Result<Version> version =
+      client::RawClient(*database, std::min<Duration>(arguments.timeout, 30s)).confirm_version().wait();
   RETURN_IF_ERROR(version);
   PurgeProgress progress(
       arguments.prefix.empty() ? KeyRange{"", std::string(kKeySpaceEnd)} : get_prefix_range(arguments.prefix),
       *version);
   for (std::string last_causes;; std::this_thread::sleep_for(kPollInterval)) {
+    progress.allow_revocation(revocation.check_revocation());
     const Result<std::string> round =
         run_round(collect_cluster_state(arguments.node_addresses, {}, kStatusTimeout), progress);
     RETURN_IF_ERROR(round);
@@ -100,7 +122,8 @@ void add_purge_command(CLI::App& app) {
   const auto arguments = std::make_shared<PurgeArguments>();
   add_node_addresses_option(command, arguments->node_addresses);
   add_bytes_option(command, "--prefix", arguments->prefix, "The keys that start with this")->required();
-  add_duration_option(command, "--timeout", arguments->timeout, 1s, "How long to wait for all table servers");
+  add_duration_option(command, "--timeout", arguments->timeout, 1s,
+                      "How long to wait for all table servers; open snapshots end after half of it");
   set_action(command, [arguments](bool is_json) { return run_purge(*arguments, is_json); });
 }
 

@@ -24,6 +24,7 @@ PurgeProgress::PurgeProgress(const KeyRange& range, Version version) {
 
 void PurgeProgress::add_rows_reply(const std::string& server_name, const Result<proto::PurgeReply>& reply) {
   record_error(server_name, reply, round_.pending_rows);
+  round_.has_absent_server |= !reply;
   if (reply) round_.gc_watermark = std::max(round_.gc_watermark, Version{reply->gc_watermark()});
 }
 
@@ -37,6 +38,7 @@ void PurgeProgress::add_log_reply(const std::string& server_name, const Result<p
 
 PurgeProgress::PendingServers PurgeProgress::finish_round() {
   Round round = std::exchange(round_, {});
+  request_.set_revokes_pins(is_revocation_allowed_ && !round.has_absent_server);
   if (!round.pending_rows.empty()) return std::move(round.pending_rows);
   if (round.retired_point.version <= round.gc_watermark) {
     // A former member needs a base even if the members have nothing left to trim.

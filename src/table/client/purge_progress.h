@@ -24,6 +24,9 @@ class PurgeProgress {
   PurgeProgress(const KeyRange& range, Version version);
 
   const proto::PurgeRequest& get_request() const { return request_; }
+  // Whether open snapshots yield to the purge in later rounds. They do not while a server is absent, which delays the
+  // purge anyway.
+  void allow_revocation(bool is_allowed) { is_revocation_allowed_ = is_allowed; }
   void add_rows_reply(const std::string& server_name, const Result<proto::PurgeReply>& reply);
   void add_log_reply(const std::string& server_name, const Result<proto::PurgeReply>& reply);
   // The purge is complete if the result is empty.
@@ -33,6 +36,7 @@ class PurgeProgress {
   struct Round {
     PendingServers pending_rows;
     PendingServers pending_logs;
+    bool has_absent_server = false;
     Version gc_watermark{};
     CommitPoint retired_point;
     proto::LogBase base;
@@ -40,6 +44,7 @@ class PurgeProgress {
 
   proto::PurgeRequest request_;
   Round round_;
+  bool is_revocation_allowed_ = false;
 };
 
 }  // namespace tillerkv

@@ -24,7 +24,9 @@ std::map<std::uint64_t, proto::ArchiveReport> ArchiveRegistry::list_reports(cons
 std::optional<proto::Topology> ArchiveRegistry::plan_topology(const proto::Topology& topology, Instant now) const {
   if (get_cluster_version(topology) < kClusterVersion4) return std::nullopt;
   std::vector<std::uint64_t> ids;
-  for (const auto& [id, report] : list_reports(topology, now)) ids.push_back(id);
+  for (const auto& [id, report] : list_reports(topology, now)) {
+    if (!report.is_one_time()) ids.push_back(id);
+  }
   if (std::ranges::equal(ids, topology.archive_ids())) return std::nullopt;
   proto::Topology next = topology;
   next.mutable_archive_ids()->Assign(ids.begin(), ids.end());

@@ -35,7 +35,7 @@ std::optional<std::uint64_t> parse_table_number(std::string_view name) {
 Result<void> RowPurger::Purge::get_status() const {
   if (phase == Phase::complete) return {};
   if (phase != Phase::deleting) return make_error(ErrorCode::unavailable, "the rows are being compacted");
-  return make_error(ErrorCode::unavailable, "--version-retention or an open snapshot keeps the replaced row files");
+  return make_error(ErrorCode::conflict, "--version-retention or an open snapshot keeps the replaced row files");
 }
 
 std::optional<Result<void>> RowPurger::find_status(const KeyRange& range, Version version) const {

@@ -135,7 +135,8 @@ class RowStore {
   virtual Result<void> remove_damage(const FileDamage& damage) = 0;
 
   // Starts or continues to remove from all files the values in `range` that were cleared or overwritten at or before
-  // `version`. Returns `unavailable`, with the remaining step, until that is complete. The first call flushes.
+  // `version`. Returns `unavailable`, with the remaining step, until that is complete, or `conflict` while it waits for
+  // the GC watermark. The first call flushes.
   // Requires: those writes have completed, and the GC watermark has reached `version`.
   virtual Result<void> purge_rows(const KeyRange& range, Version version) = 0;
 

@@ -1,5 +1,6 @@
 #include "table/shard/shard_purge.h"
 
+#include "protocol/cluster_version.h"
 #include "protocol/conversions.h"
 
 namespace tillerkv {
@@ -8,14 +9,14 @@ namespace {
 // For how long after a request the server reports is_purging.
 constexpr Duration kRequestLifetime = 30s;
 
+// Fails with `conflict` while old versions delay it.
 Result<void> purge_files(const ShardState& state, const std::string& server_name, const KeyRange& range,
                          Version version) {
   const ShardViewPtr view = state.view.get_value();
   if (!view->store || !view->layout.topology) return make_error(ErrorCode::unavailable, "the row store is not open");
   // From then on, the server has applied `version`, and no copy can write an older row.
   if (view->store->get_gc_watermark() < version) {
-    return make_error(ErrorCode::unavailable,
-                      "--version-retention or an open snapshot keeps the old versions readable");
+    return make_error(ErrorCode::conflict, "--version-retention or an open snapshot keeps the old versions readable");
   }
   // The layout must not be older than that watermark.
   if (state.view.get_value() != view) return make_error(ErrorCode::unavailable, "the shards are changing");
@@ -49,6 +50,11 @@ proto::PurgeReply advance_shard_purge(ShardState& state, const std::string& serv
   proto::PurgeReply reply;
   reply.set_gc_watermark(state.retention.get_gc_watermark());
   const Result<void> result = purge_files(state, server_name, {request.begin(), request.end()}, request.version());
+  const TopologyPtr topology = state.view.get_value()->layout.topology;
+  const bool needs_gc = !result && result.error().code == ErrorCode::conflict;
+  if (needs_gc && request.revokes_pins() && topology && get_cluster_version(*topology) >= kClusterVersion4) {
+    state.retention.revoke_expired_pins("it delayed a purge", now);
+  }
   if (!result) encode_error(result.error(), *reply.mutable_error());
   return reply;
 }

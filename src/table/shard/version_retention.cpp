@@ -37,7 +37,7 @@ Error VersionRetention::create_expiry_error(Version version) const {
   return format_error(
       ErrorCode::transaction_too_old, "version {} is below GC watermark {}{}", version, get_gc_watermark(),
       version < revoked_version_ ? "; the table server revoked the oldest snapshot pin, because " + revocation_reason_
-                                 : "; it has expired, or its pin was revoked for lack of disk space");
+                                 : "; it has expired, or its pin was revoked for lack of disk space or by a purge");
 }
 
 void VersionRetention::describe_watermarks(proto::ShardStatus& status) const {
@@ -113,14 +113,24 @@ void VersionRetention::handle_log_gap() {
 }
 
 void VersionRetention::revoke_pins(const PinUsage& usage, Instant now) {
-  const std::lock_guard lock(mutex_);
-  const Version version = std::min(usage.min_version, timeline_.get_oldest_retained_version());
-  if (version <= revoked_version_) return;
-  revoked_version_ = version;
-  revocation_reason_ =
+  revoke_pins_below(
+      usage.min_version,
       usage.bytes > usage.max_bytes
           ? fmt::format("its history took {} bytes, and the free disk space allows {}", usage.bytes, usage.max_bytes)
-          : "its history spanned too many flushes";
+          : "its history spanned too many flushes",
+      now);
+}
+
+void VersionRetention::revoke_expired_pins(std::string reason, Instant now) {
+  revoke_pins_below(~Version{0}, std::move(reason), now);
+}
+
+void VersionRetention::revoke_pins_below(Version version, std::string reason, Instant now) {
+  const std::lock_guard lock(mutex_);
+  version = std::min(version, timeline_.get_oldest_retained_version());
+  if (version <= revoked_version_) return;
+  revoked_version_ = version;
+  revocation_reason_ = std::move(reason);
   const auto end = pins_.lower_bound(version);
   const auto count = std::count_if(pins_.begin(), end, [now](const auto& pin) { return pin.second.is_open(now); });
   pins_.erase(pins_.begin(), end);

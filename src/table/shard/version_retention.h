@@ -41,6 +41,8 @@ class VersionRetention {
   void add_pins(absl::Span<const Version> versions, std::string_view node_address, Instant now);
   // Keeps `version` in the store for some seconds, for a copy. Returns a higher one if it is too late for `version`.
   Version hold_version(Version version, Instant now);
+  // Gives up the pinned versions before the retention period. `reason` completes "because".
+  void revoke_expired_pins(std::string reason, Instant now);
 
   // The remaining methods are for the apply loop.
   void raise_gc_watermark(Version version) { gc_watermark_ = std::max<Version>(gc_watermark_, version); }
@@ -68,6 +70,7 @@ class VersionRetention {
   };
 
   bool knows_all_pins() const { return coverage_time_ms_ && last_header_.history_time_ms >= *coverage_time_ms_; }
+  void revoke_pins_below(Version version, std::string reason, Instant now);
   void add_header(const RecordHeader& header);
 
   const Duration pin_duration_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "table/client/purge_progress.h"
@@ -28,6 +26,7 @@ class PurgeTest : public Scenario {
 
   void start_purge() {
     progress_.emplace(get_prefix_range("purged/"), require_value(wait_for(set_value(*database_, kKey, "deleted"))));
+    start_time_ = get_time();
   }
 
   int count_tables_with_value() {
@@ -56,6 +55,8 @@ class PurgeTest : public Scenario {
   // Returns whether the purge has completed within `duration`.
   bool run_purge(Duration duration) {
     for (const Duration deadline = get_time() + duration; get_time() < deadline; run_for(200ms)) {
+      // As the command does with a timeout of 60 s.
+      progress_->allow_revocation(get_time() >= start_time_ + 30s);
       for (const Machine& table : get_cluster().get_tables()) {
         progress_->add_rows_reply(table.name, send_purge_request(table, Service::repair));
         progress_->add_log_reply(table.name, send_purge_request(table, Service::log));
@@ -73,6 +74,7 @@ class PurgeTest : public Scenario {
 
   std::optional<Database> database_;
   std::optional<PurgeProgress> progress_;
+  Duration start_time_{};
 };
 
 TEST_F(PurgeTest, CompletesInIdleClusterAndSurvivesPowerLoss) {
@@ -97,15 +99,14 @@ TEST_F(PurgeTest, WaitsForOpenSnapshot) {
   expect_complete_purge();
 }
 
-// Expected to fail: a snapshot retains the old versions of all keys for as long as its client keeps it open.
-TEST_F(PurgeTest, ExpectedFailureCompletesBesideSnapshotThatNeverCloses) {
+TEST_F(PurgeTest, CompletesBesideSnapshotThatNeverCloses) {
   write_value(3, /*has_workload=*/false);
   {
     const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
     require_value(wait_for(snapshot.get("other/key")));
     start_purge();
     const bool is_complete = run_purge(60s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+    EXPECT_TRUE(is_complete);
   }
   expect_complete_purge();
 }
