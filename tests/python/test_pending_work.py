@@ -571,19 +571,48 @@ def test_later_calls_and_close_follow_a_block_that_has_ended(db, shared_cluster,
     assert [value for _, value in db.snapshot().get_range(b"log/", b"log0")] == [b"0", b"1", b"2", b"3"]
 
 
-def test_concurrent_blocks_start_their_commits_together(shared_cluster):
-    async def write_in_block(database):
-        async with database.begin() as tx:
+def test_concurrent_blocks_start_their_commits_together(shared_cluster, client_id):
+    async def write_in_block(session):
+        async with session.begin() as tx:
             tx.add(b"count", 1)
 
     async def count_iterations(database):
-        calls = asyncio.gather(*(write_in_block(database) for _ in range(200)))
+        session = await database.open_session(client_id)
+        calls = asyncio.gather(*(write_in_block(session) for _ in range(200)))
         await asyncio.sleep(0)
         iteration_count = 0
-        while database._call_order.deferred_call_count > 0:
+        while session._call_order.deferred_call_count > 0:
             await asyncio.sleep(0)
             iteration_count += 1
         await calls
         return iteration_count
 
     assert 0 < run_with_database(shared_cluster, count_iterations) < 10
+
+
+@pytest.mark.parametrize("has_session", [False, True])
+def test_check_of_a_block_delays_no_commit_outside_its_session(db, shared_cluster, client_id, has_session):
+    async def wait_for_signal(*_):
+        return await can_finish.wait()
+
+    async def write_in_block(source):
+        async with source.begin() as tx:
+            tx.set(b"debit", b"")
+
+    async def commit_beside_check(database):
+        source = await database.open_session(client_id) if has_session else database
+        with unittest.mock.patch("tillerkv._pending_work.await_release", wait_for_signal):
+            block = asyncio.create_task(write_in_block(source))
+            await asyncio.sleep(0)
+        commit = asyncio.create_task(database.begin().commit())
+        await asyncio.wait([commit], timeout=60)
+        closing, was_finished = asyncio.create_task(database.close()), commit.done()
+        for _ in range(20):
+            await asyncio.sleep(0)
+        can_finish.set()
+        await asyncio.gather(block, commit, closing)
+        return was_finished
+
+    can_finish = asyncio.Event()
+    assert run_with_database(shared_cluster, commit_beside_check)
+    assert db.snapshot().get(b"debit") is not None

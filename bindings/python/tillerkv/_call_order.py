@@ -9,7 +9,7 @@ from ._interruption import is_runner_closing
 
 
 class Turn(asyncio.Future[None]):
-    """One call's position in a `CheckQueue`. A cancelled task receives its CancelledError only when this completes."""
+    """One call's position in `CheckQueues`. A cancelled task receives its CancelledError only when this completes."""
 
     is_ready = False
     # True if the task was cancelled before the end of `asyncio.run`.
@@ -20,35 +20,50 @@ class Turn(asyncio.Future[None]):
         return False
 
 
-class CheckQueue:
-    """The calls of one event loop, from the oldest commit that is being checked. Their tasks resume in FIFO order."""
+class CheckQueues:
+    """The calls of one event loop that wait for the check of a commit. Those of one `source` resume in FIFO order."""
 
     def __init__(self) -> None:
-        self._turns: collections.deque[Turn] = collections.deque()
+        self._turns_by_source: dict[object, collections.deque[Turn]] = {}
 
-    def wait_for_checks(self) -> Awaitable[None]:
+    def wait_for_checks(self, source: object) -> Awaitable[None]:
         """Takes at least one iteration, because the tasks behind a check that has just ended have yet to resume."""
-        if not self._turns:
+        if source not in self._turns_by_source:
             return asyncio.sleep(0)
-        self._turns.append(turn := Turn())
+        self._turns_by_source[source].append(turn := Turn())
         turn.is_ready = True
         return turn
 
-    async def run_check(self, check: Awaitable[None]) -> None:
+    async def wait_for_all_checks(self) -> None:
+        """Raises a cancellation only after the wait."""
+        cancellation = None
+        waits = [self.wait_for_checks(source) for source in self._turns_by_source]
+        # In the last iteration, the tasks of the other sources resume.
+        for wait in *waits, None:
+            try:
+                await (wait or asyncio.sleep(0))
+            except asyncio.CancelledError as error:
+                cancellation = error
+        if cancellation:
+            raise cancellation
+
+    async def run_check(self, source: object, check: Awaitable[None]) -> None:
         """Waits for `check`, and then for those of earlier calls, also if it is cancelled."""
-        self._turns.append(turn := Turn())
+        self._turns_by_source.setdefault(source, collections.deque()).append(turn := Turn())
         try:
             try:
                 await check
             finally:
                 turn.is_ready = True
                 if not turn.get_loop().is_closed():
-                    turn.get_loop().call_soon(self._complete_ready_turns, context=contextvars.Context())
+                    turn.get_loop().call_soon(self._complete_ready_turns, source, context=contextvars.Context())
         except asyncio.CancelledError:
             await turn
             raise
         await turn
 
-    def _complete_ready_turns(self) -> None:
-        while self._turns and self._turns[0].is_ready:
-            self._turns.popleft().set_result(None)
+    def _complete_ready_turns(self, source: object) -> None:
+        while (turns := self._turns_by_source.get(source)) and turns[0].is_ready:
+            turns.popleft().set_result(None)
+            if not turns:
+                del self._turns_by_source[source]

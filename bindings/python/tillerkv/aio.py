@@ -16,7 +16,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from typing import Any, Self, TypeVar, cast, overload
 
 from . import _common, _native, _ownership, _pending_work
-from ._call_order import CheckQueue, Turn
+from ._call_order import CheckQueues, Turn
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
@@ -45,7 +45,7 @@ class _Waiters:
         self.callbacks: dict[int, Callable[[], None]] = {}
         # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
         self.running_calls: set[_RunCall] = set()
-        self.checks = CheckQueue()
+        self.checks = CheckQueues()
         self._has_timer = False
         # The reader must not keep the context of the current task, whose variables may hold a transaction.
         contextvars.Context().run(loop.add_reader, self.queue.get_descriptor(), self.wake_tasks)
@@ -129,9 +129,9 @@ async def _start_created_tasks() -> None:
         for _ in range(_TASK_START_ITERATIONS):
             await asyncio.sleep(0)
     except asyncio.CancelledError:
-        await waiters.checks.wait_for_checks()
+        await waiters.checks.wait_for_all_checks()
         raise
-    await waiters.checks.wait_for_checks()
+    await waiters.checks.wait_for_all_checks()
 
 
 class _Call:
@@ -210,19 +210,20 @@ class _RunCall(_Call):
 class _CallOrder:
     """Starts the calls of one session in the order of their coroutines, although `commit` first yields to the loop."""
 
-    __slots__ = ("deferred_call_count",)
+    __slots__ = ("is_session", "deferred_call_count")
 
-    def __init__(self) -> None:
+    def __init__(self, is_session: bool) -> None:
+        self.is_session = is_session
         self.deferred_call_count = 0
 
     async def defer_call(self, check: Awaitable[None] | None = None) -> None:
         """Waits for `check`, and then for those of earlier calls. Tasks resume in FIFO order, also if cancelled."""
         checks = _get_waiters(asyncio.get_running_loop()).checks
-        await self._count_wait(checks.wait_for_checks() if check is None else checks.run_check(check))
+        await self._count_wait(checks.wait_for_checks(self) if check is None else checks.run_check(self, check))
 
     async def defer_run(self) -> bool:
         """Returns True if the end of `asyncio.run` has cancelled the wait. Raises any other cancellation."""
-        wait = _get_waiters(asyncio.get_running_loop()).checks.wait_for_checks()
+        wait = _get_waiters(asyncio.get_running_loop()).checks.wait_for_checks(self)
         try:
             await self._count_wait(wait)
         except asyncio.CancelledError:
@@ -406,6 +407,9 @@ class Transaction(_Reader, _common.TransactionBase):
             return
         self._has_ended = True
         self._check_reads()
+        if not self._call_order.is_session:
+            # Commits outside a session have no order, so a slow check of this block delays only a `close`.
+            self._call_order = _CallOrder(is_session=False)
         call = _Call()
         await self._commit_after_check(self._check_block(work, call), call, self._first_id)
 
@@ -610,7 +614,7 @@ class Session(_TransactionSource, _common.SessionBase):
 
     def __init__(self, database: _native.Database, session: _native.Session) -> None:
         super().__init__(database, session)
-        self._call_order = _CallOrder()
+        self._call_order = _CallOrder(is_session=True)
 
     async def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         watch = self._source.watch_fence(timeout)
@@ -701,7 +705,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
     def __init__(self, database: _native.Database) -> None:
         super().__init__(database)
         self._sessions = _ownership.SessionTable(functools.partial(Session, database))
-        self._call_order = _CallOrder()
+        self._call_order = _CallOrder(is_session=False)
 
     async def snapshot(
         self, version: int | None = None, allow_stale: bool = False, timeout: float = DEFAULT_TIMEOUT
