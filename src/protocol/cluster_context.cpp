@@ -78,13 +78,15 @@ void ClusterContext::set_undecided_records(const UndecidedRecords& records) {
 }
 
 // A recovery election adopts the longest log of its voters. If all members have voted, but not this disk, and it lacks
-// records of this disk, an older copy has voted. The other voters may have been old copies too.
+// records of this disk, an older copy has voted. The other voters may have been old copies too. If the
+// adopted log has a later epoch than those records, the election of that epoch has already decided them.
 bool ClusterContext::detect_divergence(const proto::Topology& topology) {
   std::unique_lock lock(mutex_);
   const UndecidedRecords records = undecided_records_;
   lock.unlock();
   for (const proto::CommitPoint& point : topology.recovery_points()) {
     if (point.index() <= records.commit_index || point.index() > records.last_index ||
+        point.previous_epoch() > records.last_epoch ||
         point.epoch() <= std::max(records.last_epoch, records.voted_epoch) ||
         point.epoch() - records.last_epoch >= kAbsentMemberEpochGap) {
       continue;

@@ -320,6 +320,42 @@ TEST_F(RecoveryElectionTest, SlowVoterWithLongerLogOfEarlierEpochReportsNoFork) 
   EXPECT_EQ(get_monitor().get_log_status(get_table(2)).divergence_reason(), "");
 }
 
+TEST_F(RecoveryElectionTest, FormerMemberWithLongerLogOfEarlierEpochReportsNoFork) {
+  start_with_item(4, 0);
+  // With slower syncs, the leader keeps more records in flight.
+  for (const int index : {0, 1}) get_table(index).disk.get_faults().sync_latency = {.minimum = 10ms, .maximum = 10ms};
+  for (int count = 0; count < 2; ++count) {
+    run_for(1s);
+    write_item("old");
+  }
+  for (const int index : {0, 1}) drop_records_to(get_table(index));
+  const Database database = connect_client(get_leader(), /*has_one_address=*/true);
+  std::vector<Future<Version>> commits;
+  for (int count = 0; count < 20; ++count) {
+    commits.push_back(set_value(database, fmt::format("item-{}", count), "uncommitted"));
+    run_for(10ms);
+  }
+  database.close();
+  const std::uint64_t last_index = get_monitor().get_log_status(get_table(2)).last_index();
+  kill_nodes();
+  kill_tables({2});
+  release_frames();
+  start_nodes();
+  ASSERT_EQ(read_item(), "old");
+  replace_log_member(get_table(2), get_table(3));
+  run_for(500ms);
+
+  cut_all_power();
+  start_tables({0, 1, 3});
+  start_nodes();
+  run_for(6s);
+  write_item("confirmed");
+  ASSERT_LE(get_monitor().get_topology().recovery_points().rbegin()->index(), last_index);
+  start_tables({2});
+  run_for(3s);
+  EXPECT_EQ(get_monitor().get_log_status(get_table(2)).divergence_reason(), "");
+}
+
 TEST_F(RecoveryElectionTest, MemberThatMissedTrustedRecoveryDiscardsUncommittedRecord) {
   start_with_item(3, 0);
   for (const int index : {0, 1}) drop_records_to(get_table(index));
