@@ -5,7 +5,7 @@ import os
 import signal
 from pathlib import Path
 
-from cluster_harness import MEBIBYTE, create_value
+from cluster_harness import MEBIBYTE, create_value, enable_fault
 from local_cluster import wait_until
 
 ROW_BYTES = 1000
@@ -54,6 +54,40 @@ def test_scrub_repairs_flipped_bit_in_unread_row(cluster):
     assert 0 < cluster.get_table_status(table)["copied_bytes"] < 20 * ROW_BYTES
     assert run_scrub(cluster)["damaged_file_count"] == 0
     cluster.check_replica_rows(table)
+
+
+def flip_log_bit(table, value):
+    """Returns whether a log segment held `value`."""
+    for path in Path(table.data_dir, "log").glob("segment-*"):
+        with path.open("r+b") as file:
+            if (offset := file.read().find(value)) >= 0:
+                os.pwrite(file.fileno(), bytes([value[0] ^ 1]), offset)
+                os.fsync(file.fileno())
+                return True
+    return False
+
+
+def test_scrub_succeeds_only_once_log_is_repaired(cluster):
+    table = cluster.tables[0]
+    fault_directory = cluster.load_shim(table)
+    key = cluster.write_row()
+    version = cluster.get_status()["committed_version"]
+    wait_until(lambda: cluster.get_table_status(table).get("applied_version", 0) >= version, "catch-up")
+    wait_until(lambda: flip_log_bit(table, key), "the record")
+    with enable_fault([fault_directory], "log-write-error"):
+
+        def find_damage():
+            result = cluster.run_command("scrub")
+            report = json.loads(result.stdout)
+            return (report["damaged_file_count"] > 0 or result.returncode != 0) and (result.returncode, report)
+
+        exit_code, report = wait_until(find_damage, "the detection of the damage")
+        assert exit_code == 4 and "log" in report["errors"][table.name]
+    wait_until(lambda: cluster.run_command("scrub").returncode == 0, "the repair")
+    table.stop_process()
+    table.start_if_stopped()
+    cluster.wait_until_healthy()
+    assert "is_damaged=true" not in table.log_path.read_text()
 
 
 def test_server_behind_trimmed_log_copies_only_changed_rows(cluster):

@@ -114,6 +114,7 @@ class SimulatedFileSystem::SimulatedFile : public File {
   }
 
   SimulatedFileSystem& disk_;
+  std::shared_ptr<int> token_ = disk_.open_file_token_;
   std::string path_;
   std::shared_ptr<Inode> inode_;
   bool is_direct_;

@@ -62,6 +62,7 @@ class SimulatedFileSystem : public FileSystem {
   Result<void> sync_directory(const std::string& path) override;
 
   DiskFaults& get_faults() { return faults_; }
+  std::int64_t count_open_files() const { return open_file_token_.use_count() - 1; }
   // Blocks the running loop for `latency`, and for as long as the disk is stalled.
   void wait_for_disk(const DelayDistribution& latency);
 
@@ -96,6 +97,7 @@ class SimulatedFileSystem : public FileSystem {
   SimulatedRandom& random_;
   DiskFaults faults_;
   bool is_power_cut_ = false;
+  std::shared_ptr<int> open_file_token_ = std::make_shared<int>();  // Each open file holds a copy.
   std::set<std::string> directories_;
   Entries entries_;
   Entries durable_entries_;

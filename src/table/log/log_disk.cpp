@@ -71,6 +71,12 @@ void LogDisk::verify_records(std::uint64_t first_index, std::size_t max_bytes,
   });
 }
 
+void LogDisk::verify_files(std::function<void(const Result<LogStorage::FileVerification>&)> callback) {
+  writer_loop_.post([this, callback = std::move(callback)]() mutable {
+    loop_.post(std::bind_front(std::move(callback), storage_->verify_files()));
+  });
+}
+
 void LogDisk::close_segment(std::uint64_t index, ResultCallback callback) {
   writer_loop_.post([this, index, callback = std::move(callback)]() mutable {
     loop_.post(std::bind_front(std::move(callback), storage_->close_segment(index)));

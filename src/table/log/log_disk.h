@@ -50,6 +50,7 @@ class LogDisk {
   // These call the methods of LogStorage once, and may precede the pending writes.
   void retire_segments(std::function<void(const Result<RetiredSegments>&)> callback);
   void remove_retired_segments(const RetiredSegments& segments, ResultCallback callback);
+  void verify_files(std::function<void(const Result<LogStorage::FileVerification>&)> callback);
   void close_segment(std::uint64_t index, ResultCallback callback);
   void rewrite_segment(const IndexRange& range, std::vector<LogRecordPtr> records, ResultCallback callback);
 

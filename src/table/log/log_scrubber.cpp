@@ -46,8 +46,9 @@ void LogScrubber::verify_next_records() {
   if (is_pass_due || (callbacks_.empty() && !next_pass_callbacks_.empty())) {
     callbacks_.swap(next_pass_callbacks_);
     counts_.Clear();
+    counted_indexes_.clear();
     unverified_range_ = {kGenesisPoint.index, durable_commit_index_};
-    if (durable_commit_index_ == 0 || !handlers_.find_member_topology()) return finish_pass();
+    if (durable_commit_index_ == 0 || !handlers_.find_member_topology()) return verify_files();
   }
   if (unverified_range_.last == 0) return;
   is_reading_ = true;
@@ -57,18 +58,40 @@ void LogScrubber::verify_next_records() {
 void LogScrubber::handle_verification(const LogStorage::Verification& verification) {
   is_reading_ = false;
   counts_.set_verified_bytes(counts_.verified_bytes() + verification.verified_bytes);
-  if (verification.is_damaged) {
-    counts_.set_damaged_segment_count(counts_.damaged_segment_count() + 1);
-    record_damage(verification.last_index);
-  }
+  if (verification.is_damaged) count_damage(verification.last_index);
   unverified_range_.first = verification.last_index + 1;
-  if (verification.last_index == 0 || verification.last_index >= unverified_range_.last) finish_pass();
+  if (verification.last_index == 0 || verification.last_index >= unverified_range_.last) return verify_files();
   if (!callbacks_.empty() || !next_pass_callbacks_.empty()) verify_next_records();
+}
+
+void LogScrubber::verify_files() {
+  is_reading_ = true;
+  disk_.verify_files([this](const Result<LogStorage::FileVerification>& verification) {
+    is_reading_ = false;
+    if (verification) {
+      const std::uint64_t count = verification->replaced_manifest_count;
+      if (count > 0) LOG_ERROR("replaced {} damaged copies of the log manifest", count);
+      counts_.set_damaged_segment_count(counts_.damaged_segment_count() + count);
+      for (const std::uint64_t index : verification->damaged_indexes) count_damage(index);
+    } else {
+      LOG_WARNING("cannot verify the files of the log: {}", verification.error().message);
+      counts_.set_error(verification.error().message);
+    }
+    finish_pass();
+    if (!next_pass_callbacks_.empty()) verify_next_records();
+  });
+}
+
+void LogScrubber::count_damage(std::uint64_t index) {
+  const std::optional<IndexRange> segment = disk_.find_segment_records(index);
+  if (!segment || !handlers_.find_member_topology() || !counted_indexes_.insert(segment->first).second) return;
+  counts_.set_damaged_segment_count(counts_.damaged_segment_count() + 1);
+  record_damage(index);
 }
 
 void LogScrubber::finish_pass() {
   unverified_range_ = {};
-  next_pass_time_ = loop_.get_time() + kPassInterval;
+  next_pass_time_ = loop_.get_time() + (counts_.error().empty() ? kPassInterval : kFirstPassDelay);
   for (const Callback& callback : std::exchange(callbacks_, {})) callback(counts_);
 }
 

@@ -10,8 +10,8 @@
 
 namespace tillerkv {
 
-// Verifies the checksums of a log member's segments, and rewrites a damaged segment with the other members' records.
-// A restart reads only the newest segments, and discards the log from any damage in those on.
+// Verifies a replica's manifests and a log member's segments, and rewrites a damaged segment with the other members'
+// records. A restart reads only the newest segments, and discards the log from any damage in those on.
 class LogScrubber {
  public:
   struct Handlers {
@@ -45,7 +45,9 @@ class LogScrubber {
 
   void verify_next_records();
   void handle_verification(const LogStorage::Verification& verification);
+  void verify_files();
   void finish_pass();
+  void count_damage(std::uint64_t index);
   void record_damage(std::uint64_t index);
 
   void start_repair();
@@ -67,6 +69,7 @@ class LogScrubber {
   IndexRange unverified_range_;
   bool is_reading_ = false;
   proto::LogScrubCounts counts_;
+  std::set<std::uint64_t> counted_indexes_;  // The first record of each segment that is in counts_.
   std::vector<Callback> callbacks_;
   std::vector<Callback> next_pass_callbacks_;
   Instant next_pass_time_;

@@ -82,6 +82,27 @@ TEST_F(LogRepairTest, ScrubRepairsOldAndNewestSegments) {
   expect_intact_log_after_restart();
 }
 
+TEST_F(LogRepairTest, ScrubRepairsBothManifests) {
+  start_with_rows();
+  for (const auto& [path, content] : get_table(0).disk.copy_image()) {
+    if (path.contains("/manifest-")) get_table(0).disk.flip_bit(path, 0);
+  }
+  EXPECT_EQ(scrub_log(0), 2);
+  expect_intact_log_after_restart();
+}
+
+// The process still reads such a file through its descriptor.
+TEST_F(LogRepairTest, ScrubRepairsRemovedSegments) {
+  start_with_rows();
+  for (const int row_index : {10, kRowCount - 1}) {
+    const std::string path = locate_row(0, row_index).first;
+    ASSERT_TRUE(is_success(get_table(0).disk.remove_file(path)));
+  }
+  EXPECT_EQ(scrub_log(0), 2);
+  run_for(2s);
+  expect_intact_log_after_restart();
+}
+
 TEST_F(LogRepairTest, MemberFindsDamageWithoutRequest) {
   start_with_rows();
   damage_row(0, 10);

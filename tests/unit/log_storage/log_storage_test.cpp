@@ -451,6 +451,45 @@ TEST_F(LogStorageTest, FailedAppendsAndRewritesKeepNoPreallocatedSpace) {
   EXPECT_EQ(log_.records.size(), kRecordCount + 1);
 }
 
+TEST_F(LogStorageTest, VerifiesReplacedRecordsAndSizeOfSegments) {
+  const auto list_damage = [this] { return log_.storage->verify_files().value().damaged_indexes; };
+  append_range(1, 4);
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  ASSERT_TRUE(append_record(create_record(4, 100, /*epoch=*/2)));
+  EXPECT_TRUE(list_damage().empty());
+  disk_.flip_bit(get_segment_path(1), 3 * kBlockBits);
+  ASSERT_FALSE(log_.storage->verify_records(1, 1 << 20).is_damaged);
+  EXPECT_EQ(list_damage(), std::vector<std::uint64_t>{3});
+  const std::vector records{create_record(1), create_record(2), create_record(3)};
+  ASSERT_TRUE(log_.storage->rewrite_segment({1, 3}, records, /*trimmed_index=*/0));
+  EXPECT_TRUE(list_damage().empty());
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  ASSERT_TRUE(disk_.open_file(get_segment_path(2), /*is_direct=*/false).value()->set_size(kBlockBytes));
+  EXPECT_EQ(list_damage(), std::vector<std::uint64_t>{4});
+}
+
+TEST_F(LogStorageTest, FailedAppendsKeepNoFileOpen) {
+  constexpr std::uint64_t kRecordCount = 30;
+  // Two manifests, the last segment and a spare.
+  constexpr std::int64_t kMaxOpenFileCount = 4;
+  for (std::uint64_t index = 1; index <= kRecordCount; ++index) {
+    append_range(index, index);
+    disk_.get_faults().sync_error_count = 1;
+    ASSERT_FALSE(append_record(create_record(index + 1)));
+  }
+  for (int count = 0; count < 2; ++count) {
+    for (std::uint64_t index = 1; index <= kRecordCount; ++index) {
+      EXPECT_EQ(log_.storage->read_records(index, 0).value().front()->get_bytes(), create_record(index)->get_bytes());
+    }
+    EXPECT_LE(disk_.count_open_files(), kMaxOpenFileCount);
+    reopen_log();
+  }
+  ASSERT_TRUE(log_.storage->trim_records(kRecordCount));
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  EXPECT_EQ(count_files("segment-"), 1);
+}
+
 TEST_F(LogStorageTest, OpensSavesAndTrimsOnFullDisk) {
   append_range(1, 8);
   disk_.get_faults().is_full = true;

@@ -63,6 +63,11 @@ class LogStorage {
     bool is_damaged = false;
   };
 
+  struct FileVerification {
+    std::uint64_t replaced_manifest_count = 0;
+    std::vector<std::uint64_t> damaged_indexes;  // For each damaged segment, a record whose rewrite replaces it.
+  };
+
   // A record from a summary may lack its entries. `full_bytes` is then its size with them, and otherwise empty.
   using RecordVisitor = std::function<void(const LogRecordPtr& record, std::optional<std::size_t> full_bytes)>;
 
@@ -96,6 +101,9 @@ class LogStorage {
   // log first.
   virtual Result<void> rewrite_segment(const IndexRange& range, std::span<const LogRecordPtr> records,
                                        std::uint64_t trimmed_index) = 0;
+  // Verifies what recovery needs and verify_records omits: the manifests, the existence and size of each segment file,
+  // and the blocks after its last record that has not been replaced. Replaces a damaged manifest.
+  virtual Result<FileVerification> verify_files() = 0;
   // Counts successful appends and state saves. Recovery never finds a lower count unless the disk lost a write.
   virtual std::uint64_t get_write_count() const = 0;
 

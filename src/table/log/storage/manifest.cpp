@@ -7,7 +7,6 @@
 #include "common/bytes.h"
 #include "common/test_hooks.h"
 #include "protocol/cluster_version.h"
-#include "table/log/storage/block_buffer.h"
 
 namespace tillerkv {
 namespace {
@@ -127,10 +126,29 @@ Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<s
 }
 
 Result<void> ManifestSlots::write_manifest(const Manifest& manifest) {
-  const BlockBuffer buffer = pad_bytes(encode_manifest(manifest), 1);
-  RETURN_IF_ERROR(write_slot(first_slot_, buffer.get_bytes()));
+  written_blocks_ = pad_bytes(encode_manifest(manifest), 1);
+  RETURN_IF_ERROR(write_slot(first_slot_, written_blocks_.get_bytes()));
   first_slot_ = 1 - first_slot_;
-  return write_slot(first_slot_, buffer.get_bytes());
+  return write_slot(first_slot_, written_blocks_.get_bytes());
+}
+
+Result<std::uint64_t> ManifestSlots::repair_slots() {
+  std::uint64_t count = 0;
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    if (is_slot_intact(index)) continue;
+    first_slot_ = index;
+    RETURN_IF_ERROR(create_slot(index, written_blocks_.get_bytes()));
+    ++count;
+  }
+  return count;
+}
+
+// Opens the file by its name, as recovery does.
+bool ManifestSlots::is_slot_intact(std::size_t slot_index) const {
+  const auto file = file_system_.open_file(fmt::format("{}/{}", directory_, kSlotNames[slot_index]), is_direct_);
+  if (!file) return false;
+  const auto blocks = BlockBuffer::read_blocks(**file, 0, written_blocks_.get_block_count());
+  return blocks && blocks->get_bytes() == written_blocks_.get_bytes();
 }
 
 Result<void> ManifestSlots::write_slot(std::size_t slot_index, std::string_view bytes) {
@@ -146,6 +164,8 @@ Result<void> ManifestSlots::create_slot(std::size_t slot_index, std::string_view
   RETURN_IF_ERROR(file);
   RETURN_IF_ERROR((*file)->write_at(0, pad_bytes(bytes, kSlotBlocks).get_bytes()));
   RETURN_IF_ERROR((*file)->sync_data());
+  // Even a failed rename may unlink the previous file.
+  files_[slot_index].reset();
   RETURN_IF_ERROR(file_system_.rename_file(temporary_path, fmt::format("{}/{}", directory_, kSlotNames[slot_index])));
   RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   files_[slot_index] = std::move(*file);

@@ -25,6 +25,7 @@
 
 #include "protocol/release.h"
 #include "runtime/file_system.h"
+#include "table/log/storage/block_buffer.h"
 
 namespace tillerkv {
 
@@ -65,8 +66,11 @@ class ManifestSlots {
   Result<std::optional<Manifest>> read_manifest(const std::vector<std::string>& file_names);
   // After an error, read_manifest may later return either `manifest` or the one before it.
   Result<void> write_manifest(const Manifest& manifest);
+  // Replaces each slot whose file differs from the last write, which must have succeeded. Returns their number.
+  Result<std::uint64_t> repair_slots();
 
  private:
+  bool is_slot_intact(std::size_t slot_index) const;
   Result<void> write_slot(std::size_t slot_index, std::string_view bytes);
   Result<void> create_slot(std::size_t slot_index, std::string_view bytes);
 
@@ -76,6 +80,7 @@ class ManifestSlots {
   std::array<std::unique_ptr<File>, 2> files_;  // Null if the slot must be created.
   // The slot that is written first. The other one is valid and durable meanwhile.
   std::size_t first_slot_ = 0;
+  BlockBuffer written_blocks_{0};
 };
 
 // Returns the newest valid manifest in `directory` without writing, so a server may be using the directory. `open_file`

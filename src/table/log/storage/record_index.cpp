@@ -67,6 +67,14 @@ std::optional<std::uint64_t> RecordIndex::find_segment_after(std::uint64_t index
   return run == runs_.end() ? std::nullopt : std::optional(run->segment_generation);
 }
 
+std::optional<RecordIndex::Run> RecordIndex::find_last_record(std::uint64_t segment_generation) const {
+  const std::scoped_lock lock(mutex_);
+  const auto end = std::ranges::upper_bound(runs_, segment_generation, std::less<>(), &Run::segment_generation);
+  if (end == runs_.begin()) return std::nullopt;
+  const Run& run = *std::prev(end);
+  return Run{run.segment_generation, run.file, run.get_end_index() - 1, {run.locations.back()}};
+}
+
 std::optional<RecordIndex::Run> RecordIndex::find_records(std::uint64_t first_index, std::size_t max_bytes) const {
   const std::scoped_lock lock(mutex_);
   const auto run = std::ranges::upper_bound(runs_, first_index, std::less<>(), &Run::get_end_index);

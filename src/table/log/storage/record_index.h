@@ -42,6 +42,8 @@ class RecordIndex {
   std::optional<IndexRange> find_rewrite_range(std::uint64_t index) const;
   // Returns the generation of the first segment that has a record after `index`, if any.
   std::optional<std::uint64_t> find_segment_after(std::uint64_t index) const;
+  // Returns the last record of the segments through `segment_generation`, if any.
+  std::optional<Run> find_last_record(std::uint64_t segment_generation) const;
   // Returns the records from `first_index` in its segment, up to about `max_bytes`, unless it is not stored.
   std::optional<Run> find_records(std::uint64_t first_index, std::size_t max_bytes) const;
 

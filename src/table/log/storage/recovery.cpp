@@ -99,9 +99,9 @@ Result<void> SegmentedLog::commit_truncation() {
 }
 
 bool SegmentedLog::try_recover_from_summary(const SegmentInfo& info, const RecordVisitor& visit_record) {
-  auto opened_file = file_system_.open_file(pool_.get_path(info.file_number), options_.is_direct);
+  auto opened_file = pool_.open_file(info.file_number);
   if (!opened_file) return false;
-  const std::shared_ptr<File> file = std::move(*opened_file);
+  const std::shared_ptr<SegmentHandle> file = std::move(*opened_file);
   const std::optional<SegmentSummary> summary = summary_files_.read_summary(info, *file);
   if (!summary) return false;
   count_probe("log_segment_recovered_from_summary");
@@ -120,9 +120,9 @@ Result<SegmentedLog::SegmentCondition> SegmentedLog::recover_segment(SegmentInfo
                                                                      std::optional<std::uint64_t> tail_generation,
                                                                      const RecordVisitor& visit_record) {
   const std::string path = pool_.get_path(info.file_number);
-  auto opened_file = file_system_.open_file(path, options_.is_direct);
+  auto opened_file = pool_.open_file(info.file_number);
   RETURN_IF_ERROR(opened_file);
-  const std::shared_ptr<File> file = std::move(*opened_file);
+  const std::shared_ptr<SegmentHandle> file = std::move(*opened_file);
   auto content = BlockBuffer::read_file(*file);
   RETURN_IF_ERROR(content);
 
@@ -147,6 +147,7 @@ Result<SegmentedLog::SegmentCondition> SegmentedLog::recover_segment(SegmentInfo
   }
   // Its file is neither appended to nor recycled.
   if (!content->get_unreadable_blocks().empty()) info.is_faulty = true;
+  if (info.is_faulty) file->close_descriptor();
   info.end_block = scan.end_block;
   info.allocated_blocks = std::clamp<std::uint64_t>(info.allocated_blocks, info.end_block, content->get_block_count());
   manifest_.segments.push_back(info);
@@ -173,7 +174,7 @@ Result<void> SegmentedLog::quarantine_files(const std::set<std::uint64_t>& file_
 }
 
 Result<void> SegmentedLog::recover_spare(std::uint64_t file_number) {
-  auto file = file_system_.open_file(pool_.get_path(file_number), options_.is_direct);
+  auto file = pool_.open_file(file_number);
   RETURN_IF_ERROR(file);
   const auto file_bytes = (*file)->get_size();
   const bool is_reusable = file_bytes && (*file)->sync_data();

@@ -41,6 +41,12 @@ std::string SegmentPool::get_path(std::uint64_t file_number) const {
   return options_.directory + "/" + format_segment_name(file_number);
 }
 
+Result<std::shared_ptr<SegmentHandle>> SegmentPool::open_file(std::uint64_t file_number) const {
+  auto file = file_system_.open_file(get_path(file_number), options_.is_direct);
+  RETURN_IF_ERROR(file);
+  return std::make_shared<SegmentHandle>(file_system_, get_path(file_number), options_.is_direct, std::move(*file));
+}
+
 void SegmentPool::reserve_number(std::uint64_t file_number) {
   const std::scoped_lock lock(mutex_);
   next_number_ = std::max(next_number_, file_number + 1);
@@ -91,7 +97,7 @@ Result<void> SegmentPool::remove_obsolete_files() {
   }
   Result<void> result;
   for (SegmentFile& segment : files) {
-    segment.file.reset();
+    if (segment.file) segment.file->mark_removed();
     if (auto removal = file_system_.remove_file(get_path(segment.number)); !removal) {
       result = std::move(removal);
       release_file(std::move(segment), /*is_reusable=*/false);
@@ -127,7 +133,7 @@ Result<SegmentFile> SegmentPool::create_file(std::uint64_t block_count) {
     const std::scoped_lock lock(mutex_);
     segment.number = next_number_++;
   }
-  auto file = file_system_.open_file(get_path(segment.number), options_.is_direct);
+  auto file = open_file(segment.number);
   RETURN_IF_ERROR(file);
   Result<void> result = write_zeros(**file, block_count);
   if (result) result = file_system_.sync_directory(options_.directory);

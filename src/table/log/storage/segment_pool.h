@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "table/log/storage/log_storage.h"
+#include "table/log/storage/segment_handle.h"
 
 namespace tillerkv {
 
@@ -17,7 +18,7 @@ inline constexpr std::string_view kQuarantinePrefix = "damaged-";
 struct SegmentFile {
   std::uint64_t number = 0;
   std::uint64_t allocated_blocks = 0;
-  std::shared_ptr<File> file;
+  std::shared_ptr<SegmentHandle> file;
 };
 
 std::string format_segment_name(std::uint64_t file_number);
@@ -30,6 +31,8 @@ class SegmentPool {
   SegmentPool(FileSystem& file_system, LogStorageOptions options);
 
   std::string get_path(std::uint64_t file_number) const;
+  // Creates the file if it is absent.
+  Result<std::shared_ptr<SegmentHandle>> open_file(std::uint64_t file_number) const;
   // Records that a file with `file_number` exists or has existed.
   void reserve_number(std::uint64_t file_number);
 

@@ -39,6 +39,35 @@ LogStorage::Verification SegmentedLog::verify_records(std::uint64_t first_index,
   return {.last_index = segment->last, .is_damaged = true};
 }
 
+Result<LogStorage::FileVerification> SegmentedLog::verify_files() {
+  if (retained_manifest_) return make_error(ErrorCode::unavailable, "the log has an unreadable segment");
+  if (is_manifest_uncertain_) RETURN_IF_ERROR(commit_manifest(manifest_));
+  const Result<std::uint64_t> manifest_count = slots_.repair_slots();
+  RETURN_IF_ERROR(manifest_count);
+  FileVerification verification{.replaced_manifest_count = *manifest_count};
+  const auto names = file_system_.list_directory(options_.directory);
+  RETURN_IF_ERROR(names);
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    SegmentInfo& segment = manifest_.segments[index];
+    const auto run = index_.find_last_record(segment.first_generation);
+    const bool has_record = run && run->segment_generation == segment.first_generation;
+    const std::uint64_t first_block = has_record ? run->locations.front().get_end_block() : 0;
+    if (std::ranges::binary_search(*names, format_segment_name(segment.file_number)) &&
+        (segment.is_faulty || files_[index]->get_size().value_or(0) >= segment.allocated_blocks * kBlockBytes) &&
+        are_blocks_valid(*files_[index], first_block, segment.end_block - first_block, segment.first_generation)) {
+      continue;
+    }
+    if (segment.end_block == 0 && index + 1 == files_.size()) {
+      // The next segment replaces an empty one.
+      segment.is_faulty = true;
+      RETURN_IF_ERROR(start_segment());
+    } else {
+      verification.damaged_indexes.push_back(run ? run->first_index : index_.get_first_index());
+    }
+  }
+  return verification;
+}
+
 Result<void> SegmentedLog::close_segment(std::uint64_t index) {
   if (retained_manifest_) return make_error(ErrorCode::unavailable, "the log has an unreadable segment");
   const auto range = index_.find_rewrite_range(index);
@@ -104,6 +133,7 @@ Result<void> SegmentedLog::rewrite_segment(const IndexRange& range, std::span<co
     release_segment(segment, std::move(files_[segment_index]));
     files_.erase(files_.begin() + segment_index);
   }
+  file->file->close_descriptor();
   files_.insert(files_.begin() + segment_index, std::move(file->file));
   shrink_faulty_segments();
   return {};

@@ -37,6 +37,7 @@ Result<void> SegmentedLog::append_records(std::span<const LogRecordPtr> records,
   if (!result) {
     count_probe("log_append_failed");
     segment.is_faulty = true;
+    files_.back()->close_descriptor();
     // If this fails too, the manifest of the next segment excludes the failed frame.
     std::ignore = commit_manifest(manifest_);
     return result;
@@ -195,7 +196,7 @@ Result<void> SegmentedLog::remove_retired_segments(const RetiredSegments& segmen
   return file_system_.sync_directory(options_.directory);
 }
 
-void SegmentedLog::release_segment(const SegmentInfo& info, std::shared_ptr<File> file) {
+void SegmentedLog::release_segment(const SegmentInfo& info, std::shared_ptr<SegmentHandle> file) {
   if (summary_builders_.erase(info.first_generation) == 0) summary_files_.schedule_removal(info.first_generation);
   pool_.release_file({info.file_number, info.allocated_blocks, std::move(file)}, /*is_reusable=*/!info.is_faulty);
 }

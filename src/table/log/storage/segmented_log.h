@@ -46,7 +46,7 @@
 // After a failed write or sync, the segment is marked as faulty in the manifest, with an end block that excludes the
 // failed frame. It is never written or reused again, and the next append starts another segment. No append succeeds
 // until such a manifest is durable, so a failed frame that reaches the disk later cannot supersede a successful one.
-// The file is then truncated to that end block.
+// The file is then truncated to that end block, and is open only while it is read.
 #pragma once
 
 #include <atomic>
@@ -88,6 +88,7 @@ class SegmentedLog final : public LogStorage {
 
   // Defined in segment_repair.cpp.
   Verification verify_records(std::uint64_t first_index, std::size_t max_bytes) override;
+  Result<FileVerification> verify_files() override;
   Result<void> close_segment(std::uint64_t index) override;
   Result<void> rewrite_segment(const IndexRange& range, std::span<const LogRecordPtr> records,
                                std::uint64_t trimmed_index) override;
@@ -115,7 +116,7 @@ class SegmentedLog final : public LogStorage {
   void shrink_faulty_segments();
   // Makes `manifest` durable under a new generation, and then current.
   Result<void> commit_manifest(Manifest manifest);
-  void release_segment(const SegmentInfo& info, std::shared_ptr<File> file);
+  void release_segment(const SegmentInfo& info, std::shared_ptr<SegmentHandle> file);
 
   FileSystem& file_system_;
   const LogStorageOptions options_;
@@ -130,7 +131,7 @@ class SegmentedLog final : public LogStorage {
   // While the truncation is provisional, this is stored instead of manifest_, with the latter's generation and state.
   std::optional<Manifest> retained_manifest_;
   CommitPoint recovered_commit_point_;
-  std::deque<std::shared_ptr<File>> files_;  // Parallel to manifest_.segments.
+  std::deque<std::shared_ptr<SegmentHandle>> files_;  // Parallel to manifest_.segments.
   // By first_generation, for the segments whose summary has not been written.
   std::map<std::uint64_t, SummaryBuilder> summary_builders_;
   // After a failed manifest write, recovery may find either generation, so no frame can be written until one succeeds.

@@ -1,0 +1,53 @@
+#include "table/log/storage/segment_handle.h"
+
+namespace tillerkv {
+
+void SegmentHandle::close_descriptor() {
+  const std::scoped_lock lock(mutex_);
+  file_.reset();
+}
+
+void SegmentHandle::mark_removed() {
+  const std::scoped_lock lock(mutex_);
+  file_.reset();
+  is_removed_ = true;
+}
+
+Result<std::shared_ptr<File>> SegmentHandle::acquire_file() {
+  const std::scoped_lock lock(mutex_);
+  if (file_) return file_;
+  if (is_removed_) return make_error(ErrorCode::io_error, "{} has been removed", path_);
+  return file_system_.open_file(path_, is_direct_);
+}
+
+Result<std::size_t> SegmentHandle::read_at(std::uint64_t offset, std::span<char> buffer) {
+  const auto file = acquire_file();
+  RETURN_IF_ERROR(file);
+  return (*file)->read_at(offset, buffer);
+}
+
+Result<void> SegmentHandle::write_at(std::uint64_t offset, std::string_view bytes) {
+  const auto file = acquire_file();
+  RETURN_IF_ERROR(file);
+  return (*file)->write_at(offset, bytes);
+}
+
+Result<void> SegmentHandle::sync_data() {
+  const auto file = acquire_file();
+  RETURN_IF_ERROR(file);
+  return (*file)->sync_data();
+}
+
+Result<std::uint64_t> SegmentHandle::get_size() {
+  const auto file = acquire_file();
+  RETURN_IF_ERROR(file);
+  return (*file)->get_size();
+}
+
+Result<void> SegmentHandle::set_size(std::uint64_t size) {
+  const auto file = acquire_file();
+  RETURN_IF_ERROR(file);
+  return (*file)->set_size(size);
+}
+
+}  // namespace tillerkv
