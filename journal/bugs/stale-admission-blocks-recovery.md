@@ -29,6 +29,16 @@ the step of 2^20 that `validate_epoch` always accepts.
 
 Epochs after `trust` are about a million higher.
 
-The absent member's epoch can still be the higher one: after more interrupted elections (`ExpectedFailureBindingsBeyondEpochGapBlockRecovery`
-has 60), or, by reading, if those also followed `trust` and had the larger gap. No finite gap exceeds every unknown promise, and both options
-above risk commits, so these cases still need a second `trust`.
+The absent member's epoch could still be the higher one, as after 60 interrupted elections. No finite gap exceeds every unknown promise.
+
+## The second fix
+
+Each binding now names the last epoch of the log that its election may adopt, and the election fails rather than adopt a later one. A binding is also decided once
+the adopted log has a *committed* record of an epoch above that one.
+
+Proof: let the binding's election have epoch E, and let the committed record have epoch Z, with `max_adopted_epoch` < Z < E. The log of E lacks that record. If E
+ever committed, two different logs would be committed, whatever the present election does. The other rules exclude that, so E commits nothing, and has excluded no disk.
+The second option above differs: it has no committed record as evidence.
+
+`BindingsBeyondEpochGapBlockNoRecovery` reads `no_leader` without it. The Spin model does not contain this rule. A binding of a 0.3.0 candidate lacks the epoch, and
+still relies on the gap.

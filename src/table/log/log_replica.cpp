@@ -212,7 +212,14 @@ void LogReplica::record_bindings(const proto::VoteRequest& request) {
     const auto entry = std::ranges::find_if(bindings, [&](const proto::DiskBinding& stored) {
       return stored.name() == binding.name() && stored.disk_id() == binding.disk_id();
     });
-    (entry == bindings.end() ? *bindings.Add() : *entry) = binding;
+    if (entry == bindings.end()) {
+      *bindings.Add() = binding;
+      continue;
+    }
+    // The entry then stands for both elections.
+    const auto [low_epoch, high_epoch] = std::minmax({entry->max_adopted_epoch(), binding.max_adopted_epoch()});
+    *entry = binding;
+    entry->set_max_adopted_epoch(low_epoch == 0 ? 0 : high_epoch);
   }
 }
 
@@ -752,6 +759,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   for (const std::string& address : reported_seed_addresses_) notice.mutable_history()->add_seed_addresses(address);
   notice.set_base_index(index_.get_base().index);
   notice.set_trim_index(trim_index_);
+  notice.set_retention_bytes(retention_bytes_);
   notice.set_unreadable_index(publisher_.get_unreadable_index());
   notice.set_last_index(index_.get_last().index);
   const TopologyPtr newest_topology = index_.find_topology(index_.get_last().index);

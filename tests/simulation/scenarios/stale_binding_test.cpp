@@ -1,6 +1,4 @@
 // Only table 2 stores the bindings of interrupted recovery elections, and it misses the election after `trust`.
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
@@ -49,11 +47,8 @@ TEST_F(StaleBindingTest, RecoversAfterFifteenInterruptedElections) {
   EXPECT_EQ(read_after_trust_and_power_loss(15), "confirmed");
 }
 
-// Expected failure. See journal/bugs/stale-admission-blocks-recovery.md.
-TEST_F(StaleBindingTest, ExpectedFailureBindingsBeyondEpochGapBlockRecovery) {
-  const std::string value = read_after_trust_and_power_loss(60);
-  ASSERT_TRUE(value == "confirmed" || value == "no_leader") << value;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "confirmed"), "no_leader");
+TEST_F(StaleBindingTest, BindingsBeyondEpochGapBlockNoRecovery) {
+  EXPECT_EQ(read_after_trust_and_power_loss(60), "confirmed");
 }
 
 }  // namespace

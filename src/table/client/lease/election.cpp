@@ -32,6 +32,21 @@ std::string describe_member(const proto::LogStatus* status, bool is_bindable) {
   return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
 }
 
+// The epoch of the last record that the replica knows to be committed, or 0.
+std::uint64_t get_committed_epoch(const proto::LogStatus& status) {
+  std::uint64_t epoch = 0;
+  for (const proto::EpochSpan& span : status.epochs()) {
+    if (span.first_index() <= status.commit_index()) epoch = span.epoch();
+  }
+  return epoch;
+}
+
+// An election whose log lacks a committed record of an earlier epoch commits nothing.
+bool is_binding_decided(const proto::DiskBinding& binding, const proto::LogStatus& adopted) {
+  return binding.epoch() <= get_log_position(adopted).first ||
+         (binding.max_adopted_epoch() != 0 && binding.max_adopted_epoch() < get_committed_epoch(adopted));
+}
+
 // A recovery commits without its unverified voters. Returns their bindings for `name` whose result the log of
 // `adopted` lacks. Each may have excluded the disk that this log binds.
 std::vector<proto::DiskBinding> list_undecided_bindings(const auto& statuses, const proto::LogStatus& adopted,
@@ -41,9 +56,7 @@ std::vector<proto::DiskBinding> list_undecided_bindings(const auto& statuses, co
     // A server without a log keeps the bindings of a candidate that has lost.
     if (!contains_name(adopted.topology().log_members(), voter)) continue;
     for (const proto::DiskBinding& binding : status.bindings()) {
-      if (binding.name() == name && binding.epoch() > get_log_position(adopted).first) {
-        bindings.push_back(binding);
-      }
+      if (binding.name() == name && !is_binding_decided(binding, adopted)) bindings.push_back(binding);
     }
   }
   return bindings;
@@ -193,7 +206,8 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
 
   const LogQuorum quorum(topology);
   if (quorum.is_reached_by(verified_names)) return result;
-  const bool can_recover = phase_ == Request::PRE_VOTE || is_recovery_expected_;
+  const bool can_recover = phase_ == Request::PRE_VOTE ||
+                           (is_recovery_expected_ && get_log_position(highest->second).first <= max_adopted_epoch_);
   if (can_recover && quorum.is_reached_by(reliable_names)) {
     result.bound_names = std::move(trusted_names);
     return result;
@@ -263,6 +277,8 @@ bool Election::end_pre_vote() {
     bindings_.back().set_disk_id(get_newest_disk_id(replica->link->get_peer()));
   }
   const proto::LogStatus& adopted = votes->voters.at(votes->adopted_name);
+  max_adopted_epoch_ = get_log_position(adopted).first;
+  for (proto::DiskBinding& binding : bindings_) binding.set_max_adopted_epoch(max_adopted_epoch_);
   std::uint64_t epoch_gap = 0;
   if (is_recovery_expected_ && adopted.last_index() > kGenesisPoint.index) {
     epoch_gap = kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap);

@@ -76,6 +76,7 @@ class Election {
   Statuses pre_votes_;
   Statuses grants_;
   std::vector<proto::DiskBinding> bindings_;  // As in VoteRequest.
+  std::uint64_t max_adopted_epoch_ = 0;       // As in DiskBinding.
   std::vector<std::string> unchecked_names_;
   Result<ElectionResult> result_;
   bool is_recovery_expected_ = false;  // The pre-vote has found no verified quorum, and has chosen epoch_ accordingly.
