@@ -29,6 +29,8 @@ class LogControl {
   virtual std::optional<std::uint64_t> find_durable_index(std::string_view name) const = 0;
   // Returns a replica's error if too few can write for a quorum.
   virtual std::optional<Error> find_write_error() const = 0;
+  // A quorum has reached this Unix time, so no minority of wrong clocks moves it into the future (I20). 0 if unknown.
+  virtual std::uint64_t estimate_median_time_ms() const = 0;
   virtual CommitPoint get_commit_point() const = 0;
   // Total size of the records that this lease holder has committed.
   virtual std::uint64_t get_committed_bytes() const = 0;

@@ -360,6 +360,16 @@ std::uint64_t ReplicaDiscovery::get_highest_trim_index() const {
   return index;
 }
 
+std::uint64_t ReplicaDiscovery::get_lowest_retention_bytes() const {
+  std::optional<std::uint64_t> lowest_bytes;
+  for (const auto& [address, replica] : replicas_) {
+    if (!replica.has_notice || !is_log_member(replica)) continue;
+    const std::uint64_t bytes = replica.notice.retention_bytes();
+    lowest_bytes = std::min(lowest_bytes.value_or(bytes), bytes);
+  }
+  return lowest_bytes.value_or(0);
+}
+
 std::vector<proto::Server> ReplicaDiscovery::get_present_servers() const {
   std::map<std::string_view, const proto::Server*> by_name;
   for (const auto& [address, replica] : replicas_) {

@@ -60,6 +60,8 @@ class ReplicaDiscovery {
   std::uint64_t get_highest_base_index() const;
   // The same for the records that one has discarded or may discard.
   std::uint64_t get_highest_trim_index() const;
+  // Of the connected log members; 0 if there is none.
+  std::uint64_t get_lowest_retention_bytes() const;
   // The table servers, in the topology or not, that are connected to some log replica. Sorted by name.
   std::vector<proto::Server> get_present_servers() const;
   // The connected table servers that do not count: another process has the name, or another disk is bound to it.

@@ -17,6 +17,8 @@ struct ServerView {
   bool is_connected = false;
   // Connected, without an error, and within max_apply_lag_bytes.
   bool is_healthy = false;
+  // It has applied no record for some seconds, although it lacks committed ones.
+  bool is_stalled = false;
   bool is_log_current = false;
   // As a log member or the learner, it has stored no record for dead_server_timeout.
   bool is_log_dead = false;
@@ -79,7 +81,7 @@ struct ClusterView {
   std::vector<Duration> shard_ages;
   // No log replica is known to have discarded a record after this one.
   std::uint64_t trim_index = 0;
-  std::uint64_t unix_time_ms = 0;
+  std::uint64_t unix_time_ms = 0;  // The median of the log members' clocks.
 
   // Returns a disconnected server for an unknown `name`.
   const ServerView& get_server(std::string_view name) const;

@@ -21,8 +21,9 @@ constexpr std::int64_t kStalledLagFactor = 64;
 
 void CommitThrottle::set_topology(const proto::Topology& topology) {
   std::set<std::set<std::string_view>> name_sets;
-  for (const proto::Shard& shard : topology.shards())
-    name_sets.emplace(shard.replicas().begin(), shard.replicas().end());
+  for (const proto::Shard& shard : topology.shards()) {
+    if (!shard.is_lost()) name_sets.emplace(shard.replicas().begin(), shard.replicas().end());
+  }
   replica_sets_.clear();
   for (const auto& names : name_sets) {
     auto& replicas = replica_sets_.emplace_back();
@@ -44,51 +45,66 @@ void CommitThrottle::record_progress(const std::string& name, std::uint64_t appl
     lag_bytes =
         std::min(lag_bytes, std::max(kMinLagBytes, static_cast<std::int64_t>(*space_credit / kCreditPerLogByte)));
   // The backlog of earlier leases does not count, so that a new leader can commit at once.
-  const std::int64_t window_limit = std::max<std::int64_t>(applied_offset, 0) + lag_bytes;
-  // A server that is far behind, as after a restart, permits half of what it applies. Commits then slow down while it
-  // catches up, instead of stopping.
-  std::int64_t catch_up_limit = committed_offset;
-  if (server.is_connected && !server.is_stalled) {
-    const std::int64_t applied_bytes = applied_offset - history_.estimate_offset(server.applied_index);
-    catch_up_limit =
-        std::max(server.limit_offset, committed_offset - max_lag_bytes_) + std::max<std::int64_t>(applied_bytes, 0) / 2;
-  } else {
-    --catch_up_limit;
-  }
-  server = {true,
-            applied_index,
-            std::max(window_limit, std::min(catch_up_limit, committed_offset + lag_bytes)),
-            stall_start,
-            stall_start && now - *stall_start >= kStallTimeout,
-            std::max<std::int64_t>(applied_offset, 0) + kStalledLagFactor * max_lag_bytes_};
+  const std::int64_t window_start = std::max<std::int64_t>(applied_offset, 0);
+  const auto advance_limit = [&](std::int64_t limit_offset, std::int64_t window_bytes) {
+    // A server that is far behind, as after a restart, permits half of what it applies. Commits then slow down while it
+    // catches up, instead of stopping.
+    std::int64_t catch_up_limit = committed_offset - 1;
+    if (server.is_connected && !server.is_stalled) {
+      const std::int64_t applied_bytes = applied_offset - history_.estimate_offset(server.applied_index);
+      catch_up_limit =
+          std::max(limit_offset, committed_offset - max_lag_bytes_) + std::max<std::int64_t>(applied_bytes, 0) / 2;
+    }
+    return std::max(window_start + window_bytes, std::min(catch_up_limit, committed_offset + window_bytes));
+  };
+  server = {.is_connected = true,
+            .applied_index = applied_index,
+            .applied_offset = window_start,
+            .limit_offset = advance_limit(server.limit_offset, lag_bytes),
+            .lag_limit_offset = advance_limit(server.lag_limit_offset, max_lag_bytes_),
+            .stall_start = stall_start,
+            .is_stalled = stall_start && now - *stall_start >= kStallTimeout};
 }
 
-void CommitThrottle::remove_server(const std::string& name) { servers_[name].is_connected = false; }
+void CommitThrottle::remove_server(const std::string& name, bool is_copying) {
+  servers_[name].is_connected = false;
+  servers_[name].is_copying = is_copying;
+}
 
 std::optional<CommitThrottle::Limit> CommitThrottle::compute_limit() const {
-  const auto is_better = [](const Progress& left, const Progress& right) {
-    return std::tuple(!left.is_stalled, left.limit_offset, left.applied_index) >
-           std::tuple(!right.is_stalled, right.limit_offset, right.applied_index);
+  const auto get_rank = [](const Progress& server) {
+    return server.is_connected ? std::tuple(true, !server.is_stalled, server.limit_offset, server.applied_index)
+                               : std::tuple(false, server.is_copying, server.applied_offset, server.applied_index);
   };
+  const std::int64_t stalled_lag_bytes = kStalledLagFactor * max_lag_bytes_;
   std::optional<Limit> lowest;
   const auto lower_limit = [&](const std::string& name, std::int64_t offset) {
     if (!lowest || offset < lowest->offset) lowest = Limit{name, offset};
   };
-  for (const auto& replicas : replica_sets_) {
+  for (const ReplicaSet& replicas : replica_sets_) {
     const Servers::value_type* best = nullptr;
     const Servers::value_type* second_best = nullptr;
+    bool is_complete = true;
     for (const auto& replica : replicas) {
-      if (!replica->second.is_connected) continue;
-      if (!best || is_better(replica->second, best->second)) {
+      is_complete &= replica->second.is_connected;
+      if (!best || get_rank(replica->second) > get_rank(best->second)) {
         second_best = std::exchange(best, &*replica);
-      } else if (!second_best || is_better(replica->second, second_best->second)) {
+      } else if (!second_best || get_rank(replica->second) > get_rank(second_best->second)) {
         second_best = &*replica;
       }
     }
-    const Servers::value_type* limiting = second_best && !second_best->second.is_stalled ? second_best : best;
-    if (limiting) lower_limit(limiting->first, limiting->second.limit_offset);
-    if (second_best && second_best != limiting)
-      lower_limit(second_best->first, second_best->second.stalled_limit_offset);
+    if (!best) continue;
+    if (best->second.is_connected) lower_limit(best->first, best->second.limit_offset);
+    const auto& [name, server] = second_best ? *second_best : *best;
+    if (server.is_copying) continue;
+    if (!server.is_connected) {
+      lower_limit(name, server.applied_offset + std::max(stalled_lag_bytes, log_retention_bytes_));
+    } else if (server.is_stalled) {
+      lower_limit(name, server.applied_offset + stalled_lag_bytes);
+    } else {
+      // Only most replicas together refuse commits for a lack of space.
+      lower_limit(name, is_complete ? server.limit_offset : server.lag_limit_offset);
+    }
   }
   return lowest;
 }

@@ -14,8 +14,8 @@ namespace tillerkv {
 
 // Flow control from the shard replicas to the leader. Each connected server permits commits up to a log offset, and
 // each shard permits what its second-best connected replica does. While another one applies records, a stalled
-// replica permits a far longer lag: slower commits would not help it, but the log is not trimmed without it. Performs
-// no I/O.
+// replica permits a far longer lag: slower commits would not help it, but the log is not trimmed without it. The same
+// holds for a disconnected replica if no two are connected. Performs no I/O.
 class CommitThrottle {
  public:
   struct Limit {
@@ -30,28 +30,34 @@ class CommitThrottle {
   // A low `space_credit` (RowStore::get_space_credit) reduces the permitted lag, so that the lagging commits fit in it.
   void record_progress(const std::string& name, std::uint64_t applied_index, std::int64_t committed_offset, Instant now,
                        std::optional<std::uint64_t> space_credit = std::nullopt);
-  // For a server whose connection has closed.
-  void remove_server(const std::string& name);
+  // For a server that applies no records. One that `is_copying` its rows instead sets no limit at all.
+  void remove_server(const std::string& name, bool is_copying = false);
+  // The space that the log members reserve for the log. Disconnected replicas permit at least this lag.
+  void set_log_retention(std::int64_t bytes) { log_retention_bytes_ = bytes; }
 
-  // Returns the lowest limit of any shard. A shard without a connected replica sets none.
+  // Returns the lowest limit of any shard.
   std::optional<Limit> compute_limit() const;
 
  private:
   struct Progress {
     bool is_connected = false;
+    bool is_copying = false;
     std::uint64_t applied_index = 0;
+    std::int64_t applied_offset = 0;  // At least 0. It stays after a disconnection.
     std::int64_t limit_offset = 0;
+    std::int64_t lag_limit_offset = 0;   // Like limit_offset, without regard to the space credit.
     std::optional<Instant> stall_start;  // Since then, applied_index has been below the commit index and unchanged.
     bool is_stalled = false;
-    std::int64_t stalled_limit_offset = 0;  // Replaces limit_offset while only one other replica applies records.
   };
   using Servers = std::map<std::string, Progress>;
+  using ReplicaSet = std::vector<Servers::const_iterator>;
 
   const LogSizeHistory& history_;
   std::int64_t max_lag_bytes_;
+  std::int64_t log_retention_bytes_ = 0;
   Servers servers_;
   // The distinct replica sets, which are far fewer than the shards.
-  std::vector<std::vector<Servers::const_iterator>> replica_sets_;
+  std::vector<ReplicaSet> replica_sets_;
 };
 
 }  // namespace tillerkv

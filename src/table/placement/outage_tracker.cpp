@@ -72,6 +72,7 @@ void OutageTracker::describe_outages(const ManagementOptions& options, ServerVie
     server.outage_duration =
         std::max(server.outage_duration, std::min(options.connection_timeout, row_timer_.get_duration()));
   }
+  server.is_stalled = row_timer_.is_stalled();
   server.is_log_current = server.is_log_current && !log_timer_.is_stalled();
   server.is_log_dead = has_expired(log_timer_) && !server.is_in_maintenance;
   server.recorded_outage_ms = round_outage_ms(row_timer_.get_duration(), options);

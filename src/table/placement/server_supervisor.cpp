@@ -24,7 +24,8 @@ constexpr Duration kThrottleLifetime = 1s;
 bool lacks_reports_of_targets(const ClusterView& view) {
   const auto lacks_report = [&](const std::string& name) {
     const ServerView& server = view.get_server(name);
-    return server.is_healthy && server.status && server.status->topology_index() != view.topology->index();
+    return server.is_healthy && !server.is_stalled && server.status &&
+           server.status->topology_index() != view.topology->index();
   };
   return std::ranges::any_of(view.topology->shards(), [&](const proto::Shard& shard) {
     return std::ranges::any_of(shard.incoming(), lacks_report);
@@ -71,6 +72,7 @@ void ServerSupervisor::handle_snapshot(LogSnapshot snapshot) {
   history_.add_sample(get_commit_sample());
   const bool is_full = find_write_error().has_value();
   if (std::exchange(was_full_, is_full) || is_full) full_disk_version_ = get_progress().point.version;
+  throttle_.set_log_retention(static_cast<std::int64_t>(log_.log_retention_bytes));
   adopt_topology();
   sample_progress();
   request_flushes();
@@ -194,7 +196,7 @@ void ServerSupervisor::handle_server_change(const ServerMonitor& monitor) {
                               loop_.get_time(),
                               status->has_space_credit() ? std::optional(status->space_credit()) : std::nullopt);
   } else {
-    throttle_.remove_server(monitor.get_name());
+    throttle_.remove_server(monitor.get_name(), /*is_copying=*/status && is_behind_trimmed_log(*status));
   }
   if (!throttle_timer_->is_pending()) throttle_timer_->start(kThrottleUpdateDelay);
 }
@@ -204,14 +206,16 @@ void ServerSupervisor::update_throttle() {
   if (get_committed_offset() > state_->limit_offset) throttle_time_ = loop_.get_time();
   if (!limit) return state_->limit_offset.store(std::numeric_limits<std::int64_t>::max());
   ServerMonitor& monitor = monitors_.at(limit->server_name);
-  if (std::cmp_less(limit->offset - get_committed_offset(), options_.max_apply_lag_bytes / 2))
+  const proto::ShardStatus* const status = monitor.get_status();
+  if (status && std::cmp_less(limit->offset - get_committed_offset(), options_.max_apply_lag_bytes / 2))
     monitor.expect_status(topology_->servers_size());
-  const proto::ShardStatus& status = *monitor.get_status();
   std::string reason = fmt::format("table server {} is more than {} bytes behind the log", limit->server_name,
                                    options_.max_apply_lag_bytes);
-  if (status.error().code() != 0) {
-    reason += ": " + status.error().message();
-  } else if (status.is_write_stalled()) {
+  if (!status) {
+    reason += ": it is down, and the log cannot be trimmed until its shards have two working replicas";
+  } else if (status->error().code() != 0) {
+    reason += ": " + status->error().message();
+  } else if (status->is_write_stalled()) {
     reason += ": its row store has stalled writes";
   }
   state_->limit_reason.set_value(std::move(reason));
@@ -240,7 +244,7 @@ ClusterView ServerSupervisor::create_view() const {
     server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
   }
   balance_damper_.describe_servers(loop_.get_time(), view);
-  view.unix_time_ms = loop_.get_unix_time_ms();
+  view.unix_time_ms = log_.median_time_ms;
   view.shard_ages = shard_ages_.compute_ages(loop_.get_time());
   return view;
 }

@@ -34,9 +34,11 @@ struct LogSnapshot {
   std::uint64_t commit_index = 0;
   bool should_plan = false;  // The topology is committed, and the previous plan has been executed.
   bool has_write_error = false;
+  std::uint64_t median_time_ms = 0;
   std::uint64_t trim_index = 0;
   std::uint64_t highest_base_index = 0;
-  std::vector<Server> servers;  // In the order of `topology`.
+  std::uint64_t log_retention_bytes = 0;  // The lowest of the log members.
+  std::vector<Server> servers;            // In the order of `topology`.
   std::vector<proto::Server> present_servers;
   std::vector<std::string> node_addresses;
 };

@@ -64,8 +64,10 @@ void TableManager::send_snapshot() {
                        .commit_index = log_.get_commit_point().index,
                        .should_plan = log_.can_change_topology() && !std::exchange(is_planning_, true),
                        .has_write_error = log_.find_write_error().has_value(),
+                       .median_time_ms = log_.estimate_median_time_ms(),
                        .trim_index = trim_index_,
                        .highest_base_index = discovery_.get_highest_base_index(),
+                       .log_retention_bytes = discovery_.get_lowest_retention_bytes(),
                        .present_servers = discovery_.get_present_servers(),
                        .node_addresses = discovery_.get_node_addresses()};
   const std::shared_ptr<const ServerSummary> summary = get_summary();
@@ -103,7 +105,7 @@ void TableManager::execute_plan(Plan plan) {
 ClusterView TableManager::create_view() const {
   ClusterView view = get_summary()->view;
   view.options = options_;
-  view.unix_time_ms = loop_.get_unix_time_ms();
+  view.unix_time_ms = log_.estimate_median_time_ms();
   view.topology = log_.get_topology();
   view.shard_ages.resize(view.topology->shards_size());
   view.present_servers = discovery_.get_present_servers();
@@ -161,6 +163,9 @@ Result<void> TableManager::append_restore_state(proto::RestoreState state) {
 }
 
 Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {
+  if (request.has_maintenance() && log_.estimate_median_time_ms() == 0) {
+    return make_error(ErrorCode::unavailable, "no quorum of the log members has reported its time");
+  }
   return change_topology([&](proto::Topology& next) { return plan_admin_request(create_view(), request, next); });
 }
 

@@ -162,5 +162,15 @@ TEST_F(ZoneTest, MaintenanceDelaysRebuildAcrossFailoverUntilItExpires) {
   });
 }
 
+TEST_F(ZoneTest, WrongClockOfLeaderEndsNoMaintenance) {
+  start_cluster(get_options(), /*has_workload=*/false);
+  get_leader().host->set_wall_clock_error(-24h);
+  run_for(1s);
+  ASSERT_TRUE(is_success(set_maintenance("zone-0", 1h)));
+  get_leader().host->set_wall_clock_error(24h);
+  run_for(2s);
+  EXPECT_NE(find_server(get_monitor().get_topology(), get_table(0).name)->maintenance_end_ms(), 0);
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation

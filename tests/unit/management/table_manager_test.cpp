@@ -29,6 +29,7 @@ class FakeLog : public LogControl {
   bool is_replica_current(std::string_view /*name*/) const override { return true; }
   std::optional<std::uint64_t> find_durable_index(std::string_view /*name*/) const override { return commit_index; }
   std::optional<Error> find_write_error() const override { return std::nullopt; }
+  std::uint64_t estimate_median_time_ms() const override { return 1; }
   CommitPoint get_commit_point() const override { return {.index = commit_index}; }
   std::uint64_t get_committed_bytes() const override { return (commit_index - first_index) * kRecordBytes; }
   void set_trim_index(std::uint64_t index) override { trim_index = index; }
@@ -60,7 +61,7 @@ class FakeShardServer {
       if (has_log_source) status.mutable_announced_point()->set_index(log.commit_index);
       if (!flushes_only_on_request) flushed_index = applied_index;
       status.set_flushed_index(flushed_index);
-      status.set_topology_index(log.topology->index());
+      status.set_topology_index(stale_topology_index.value_or(log.topology->index()));
       status.set_has_shards(true);
       status.add_shards()->set_end(std::string(kKeySpaceEnd));
       status.mutable_shards(0)->set_is_durable(true);
@@ -78,6 +79,7 @@ class FakeShardServer {
   bool has_full_history = true;
   std::uint64_t records_per_step = 1000;
   std::optional<Error> error;
+  std::optional<std::uint64_t> stale_topology_index;
 
  private:
   ChannelServer server_;
@@ -203,6 +205,31 @@ TEST_F(TableManagerTest, ThrottlesOnFailingStoresAndNamesTheError) {
   EXPECT_GE(run_steps(100), 980);
 }
 
+TEST_F(TableManagerTest, StalledTargetOfMoveHoldsNoImportStep) {
+  servers_[2].has_log_source = true;
+  servers_[2].records_per_step = 0;
+  servers_[2].stale_topology_index = log_.topology->index();
+  proto::Topology topology = *log_.topology;
+  topology.mutable_shards(0)->mutable_replicas()->RemoveLast();
+  topology.mutable_shards(0)->add_incoming("t2");
+  log_.append_topology(topology);
+  const auto is_step_held_after = [this](Duration duration) {
+    for (; duration > 0s; duration -= 10ms) {
+      manager_.handle_commit();
+      for (FakeShardServer& server : servers_) server.run_step(log_);
+      scheduler_.run_for(10ms);
+    }
+    proto::ImportRequest request;
+    request.set_step(proto::ImportRequest::ABORT);
+    proto::ImportReply reply;
+    const Result<void> result = manager_.execute_import_step(request, {}, reply);
+    return !result && result.error().code == ErrorCode::overloaded;
+  };
+  ASSERT_TRUE(is_step_held_after(1s));
+  EXPECT_FALSE(is_step_held_after(2s));
+  EXPECT_THAT(log_.topology->shards(0).incoming(), testing::ElementsAre("t2"));
+}
+
 TEST_F(TableManagerTest, BoundsLogWhileTwoStoresFail) {
   for (const int index : {0, 1}) {
     servers_[index].records_per_step = 0;
@@ -216,17 +243,16 @@ TEST_F(TableManagerTest, BoundsLogWhileTwoStoresFail) {
   EXPECT_GE(run_steps(100), 900);
 }
 
-// Expected to fail: a disconnected replica sets no limit, although the log is not trimmed without it.
-TEST_F(TableManagerTest, ExpectedFailureBoundsLogWhileTwoReplicasAreDisconnected) {
-  EXPECT_GE(run_steps(10), 90);
+TEST_F(TableManagerTest, BoundsLogWhileTwoReplicasAreDisconnected) {
+  EXPECT_GE(run_steps(30), 290);
+  ASSERT_GE(log_.trim_index, log_.first_index);
   for (const int index : {0, 1}) servers_[index].host.crash();
   EXPECT_GE(run_steps(1200), 5000);
   const std::uint64_t retained_count = log_.commit_index - log_.trim_index;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(retained_count, 6500), "retained_count");
+  EXPECT_LE(retained_count, 6500);
 }
 
-// Expected to fail: the full replica is the second-best one, although one full disk of three refuses no commit.
-TEST(CommitThrottleTest, ExpectedFailureIgnoresFullReplicaWhileAnotherIsDown) {
+TEST(CommitThrottleTest, IgnoresFullReplicaWhileAnotherIsDown) {
   constexpr std::int64_t kMaxLagBytes = 32 << 20;
   const LogSizeHistory history({1, 0}, 1, kMaxLagBytes);
   proto::Topology topology;
@@ -238,7 +264,7 @@ TEST(CommitThrottleTest, ExpectedFailureIgnoresFullReplicaWhileAnotherIsDown) {
   throttle.record_progress("working", 1, 0, Instant(), 1 << 30);
   const std::int64_t limit_offset = throttle.compute_limit().value_or(CommitThrottle::Limit{}).offset;
   EXPECT_GT(limit_offset, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(limit_offset, kMaxLagBytes), "limit_offset");
+  EXPECT_EQ(limit_offset, kMaxLagBytes);
 }
 
 TEST(CommitThrottleTest, LimitsLagToSpaceCreditOfSecondBestReplica) {

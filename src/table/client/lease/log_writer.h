@@ -35,8 +35,6 @@ class LogWriter : public LogControl {
 
   const RecordHeader& get_epoch_start() const { return log_.get_epoch_start(); }
   std::uint64_t get_last_commit_time_ms() const { return log_.get_last().commit_time_ms; }
-  // A quorum has reached this Unix time, so no minority of wrong clocks moves it into the future (I20).
-  std::uint64_t estimate_median_time_ms() const;
   std::uint64_t get_confirmed_round() const { return renewer_.get_confirmed_round(); }
   // True if a later epoch has deposed this writer before its lease could have expired.
   bool is_wrongly_suspected() const { return is_wrongly_suspected_; }
@@ -52,6 +50,7 @@ class LogWriter : public LogControl {
     return membership_.find_durable_index(name);
   }
   std::optional<Error> find_write_error() const override { return membership_.find_write_error(); }
+  std::uint64_t estimate_median_time_ms() const override;
   CommitPoint get_commit_point() const override { return log_.get_commit_point(); }
   std::uint64_t get_committed_bytes() const override { return log_.get_committed_bytes(); }
   void set_trim_index(std::uint64_t index) override { log_.advance_trim_index(index); }
