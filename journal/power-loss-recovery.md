@@ -62,3 +62,24 @@ waits 2 s for reports, or 5 s while a server is absent. An address in `--tables`
 Such an election skips up to 65,000 epochs at random and is recorded in the topology, so that any later commit of another
 history proves a fork. If `trust` lets it proceed without a member, it skips 975,000 more,
 to exceed the epochs of interrupted elections that only this member has stored.
+
+## A second look at the two waits
+
+Neither wait can be removed without losing commits in a run that has at most one bad disk among the current members.
+
+| Wait | Expected failure | Run with the same input, which serves an overwritten value without the rule |
+| --- | --- | --- |
+| An empty member | `ResumesByItselfWithEmptyMember` | `EmptyMemberProvesNothingAboutAddedServers` (`safeguard_bound_member_disks`) |
+| Two absent servers | `ResumesByItselfWithTwoAbsentServers` | `CopiesWaitForDeadServersThatHaveSinceTakenOverLog` (`safeguard_absent_quorum_with_dead_servers`) |
+
+Four further sources of evidence were considered, by reading only.
+
+| Evidence | Why it proves nothing |
+| --- | --- |
+| One member is still verified, as in the earlier script of the dropped disk ID | It takes the part of a in the first row: it was cut off at T instead of stopped. The other two acknowledged the change |
+| Five members, of which one is empty | Three acknowledge a change. The empty one and a minority of two old copies are three |
+| The absent servers are recorded as dead | They returned after T. The copies predate every record of that |
+| Every server is present, and the topology lists only the members | Servers that were added after T are in no topology of T, and need not be in any `--tables` |
+
+`RecoveryWaitsWhileAllOtherServersAreAbsent` therefore stays. The simulator's operator now runs `trust` only if the election names a member whose log the simulator has
+removed or replaced, and erases a log that reports a fork only if a copy of it has run. Any other report ends the seed without progress.

@@ -78,9 +78,15 @@ add_scripted_safeguard_test(recovery_delay OldCopiesWaitForMembersThatStartLater
 add_scripted_safeguard_test(await_epoch_start SuccessorReleasesNoOutcomeOfAdoptedRecordBeforeItsCommit)
 add_scripted_safeguard_test(figure_8 QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch)
 add_scripted_safeguard_test(hold_session_successors HeldCommitHoldsLaterCommitsOfItsSession)
-add_scripted_safeguard_test(joint_quorum MajorityOfNewMembersAloneCommitsNothing)
+add_scripted_safeguard_test(joint_quorum MajorityOfNewMembersAloneCommitsNothing/1)
 add_scripted_safeguard_test(log_witness WitnessesPreventElectionByFormerMembers)
 add_scripted_safeguard_test(absent_quorum OldCopiesWaitForAbsentPairDespiteOldWitnesses)
+# The proof for RecoveryWaitsWhileAllOtherServersAreAbsent: on the same input, resuming serves an overwritten value.
+add_test(NAME safeguard_absent_quorum_with_dead_servers
+         COMMAND bash -c "\"$0\" --gtest_filter='*.CopiesWaitForDeadServersThatHaveSinceTakenOverLog' || true"
+                 $<TARGET_FILE:scenarios_test>)
+set_tests_properties(safeguard_absent_quorum_with_dead_servers PROPERTIES
+  ENVIRONMENT TILLERKV_DISABLED_SAFEGUARD=absent_quorum PASS_REGULAR_EXPRESSION "Which is: \"old\"")
 add_scripted_safeguard_test(bound_member_disks EmptyMemberProvesNothingAboutAddedServers)
 add_scripted_safeguard_test(known_commit_point OldDisksOfEarlierMembershipElectNoLeader)
 add_scripted_safeguard_test(resend_renewals RenewalThatLeaderNeverAnnouncedOutlivesIt)

@@ -103,10 +103,11 @@ void FaultInjector::remove_faults() {
 }
 
 // The operator's part in a recovery with an empty member, and after the return of a disk whose copy has voted in one.
+// A report without such an injected fault gets no response, so that the run fails for a lack of progress.
 void FaultInjector::watch_elections() {
   scheduler_.schedule_task(kOperatorInterval, [this] {
     for (Machine& table : cluster_.get_tables()) {
-      if (monitor_.get_log_status(table).divergence_reason().empty()) continue;
+      if (monitor_.get_log_status(table).divergence_reason().empty() || !copied_names_.contains(table.name)) continue;
       count_probe("operator_erased_diverged_log");
       cluster_.kill_process(table);
       table.disk.erase_disk();
@@ -116,8 +117,12 @@ void FaultInjector::watch_elections() {
     Message request;
     request.mutable_node_status_request();
     monitor_.send_request(cluster_.get_nodes().front(), std::move(request), [this](const Result<Message>& reply) {
+      const auto is_reported_as_empty = [&](const std::string& name) {
+        return reply->node_status().election_failure_reason().contains(
+            fmt::format("log member {} has an empty or replaced disk", name));
+      };
       if (reply && reply->node_status().leader_address().empty() &&
-          reply->node_status().election_failure_reason().contains("cannot prove that the log has not moved")) {
+          std::ranges::any_of(lost_log_names_, is_reported_as_empty)) {
         trust_intact_members();
       }
       watch_elections();
@@ -240,7 +245,10 @@ bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows
       (loses_rows && count_others(row_losses_) >= 1)) {
     return false;
   }
-  if (loses_log) log_losses_[table.name] = monitor_.get_commit_index();
+  if (loses_log) {
+    log_losses_[table.name] = monitor_.get_commit_index();
+    lost_log_names_.insert(table.name);
+  }
   if (loses_rows) row_losses_[table.name] = monitor_.get_commit_index() + 1;
   monitor_.reconnect_table(table);
   return true;

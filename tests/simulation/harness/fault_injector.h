@@ -131,6 +131,8 @@ class FaultInjector {
   std::map<std::string, Machine*> copy_machines_;
   std::set<std::string> pending_trust_names_;  // Tables that a TrustRequest may still reach.
   int max_log_loss_count_ = cluster_.get_options().log_member_count / 2;
+  std::set<std::string> lost_log_names_;  // Tables that have ever been in log_losses_.
+  std::set<std::string> copied_names_;    // Tables that have ever run on a copy of their disk.
   Losses log_losses_;
   Losses row_losses_;
 };

@@ -350,6 +350,7 @@ Task FaultInjector::replace_table_disk(Machine& table, DiskCopy copy) {
   random_.draw_bool(0.5) ? cluster_.cut_power(table) : cluster_.kill_process(table);
   LOG_INFO("{} loses its log: {}, its rows: {}", table.name, loses_log, loses_rows);
   if (loses_log) table.disk.restore_image(copy.files);
+  if (loses_log && !copy.files.empty()) copied_names_.insert(table.name);
   if (loses_rows) table.rows = std::move(copy.rows);
   return make_restart_task(table);
 }
@@ -360,7 +361,10 @@ Task FaultInjector::duplicate_server(Machine& table) {
   if (!reserve_loss(table, /*loses_log=*/true, /*loses_rows=*/true)) return nullptr;
   ++damage_counts_[table.name];
   Machine& duplicate = cluster_.add_duplicate(table);
-  if (random_.draw_bool(0.5)) cluster_.replace_disk(duplicate, SimulatedCluster::copy_disk(table));
+  if (random_.draw_bool(0.5)) {
+    cluster_.replace_disk(duplicate, SimulatedCluster::copy_disk(table));
+    copied_names_.insert(table.name);
+  }
   cluster_.start_process(duplicate);
   network_.set_isolated(table.address, true);
   network_.reset_connections(table.address, "", 1);
@@ -381,6 +385,7 @@ Task FaultInjector::duplicate_server(Machine& table) {
 Task FaultInjector::switch_to_copy(Machine& table) {
   if (damage_counts_[table.name] != 0 || !reserve_loss(table, /*loses_log=*/true, /*loses_rows=*/true)) return nullptr;
   ++damage_counts_[table.name];
+  copied_names_.insert(table.name);
   Machine*& copy = copy_machines_[table.name];
   if (!copy) {
     copy = &cluster_.add_duplicate(table);

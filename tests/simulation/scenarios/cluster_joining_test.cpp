@@ -1,4 +1,6 @@
 // A process joins only the cluster with its ID, although others have the same name and know its address.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/cluster_id.h"
 #include "tests/simulation/scenarios/identity_fixture.h"
 
@@ -309,6 +311,14 @@ TEST_F(ReplacedSeedsTest, NodeWithUnrecordedSeedJoinsOnceSomeSeedRuns) {
   start_tables({6});
   run_for(8s);
   EXPECT_NE(get_node_status(get_node()).leader_address(), "");
+}
+
+// Expected to fail: joining on this input lets an earlier cluster with a copied ID capture the node.
+TEST_F(ReplacedSeedsTest, ExpectedFailureNodeJoinsDespiteUnrecordedSeed) {
+  ASSERT_NE(restart_node().leader_address(), "");
+  get_node().table_addresses.front() = get_table(6).address;
+  const std::string leader_address = restart_node().leader_address();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
 }
 
 TEST_F(ReplacedSeedsTest, NodeStaysWhenMostOfItsDrainedSeedsAreReused) {

@@ -1,4 +1,6 @@
 // Which table servers without a log must return after a power loss.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
@@ -93,6 +95,33 @@ TEST_F(PowerLossTest, TrustResumesWithEmptyMember) {
   expect_no_leader("log member table1 has an empty or replaced disk");
   for (const int index : {0, 2}) trust_table(get_table(index));
   EXPECT_EQ(read_item(), "confirmed");
+}
+
+// Expected to fail: resuming on this input loses a commit in EmptyMemberProvesNothingAboutAddedServers.
+TEST_F(PowerLossTest, ExpectedFailureResumesByItselfWithEmptyMember) {
+  start_idle_cluster(3, 0);
+  skip_final_checks();
+  write_item("confirmed");
+  cut_all_power();
+  get_cluster().replace_disk(get_table(1), {});
+  start_tables({0, 1, 2});
+  start_nodes();
+  run_for(10s);
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "confirmed"), "no_leader");
+}
+
+// Expected to fail: resuming on this input loses a commit in CopiesWaitForDeadServersThatHaveSinceTakenOverLog.
+TEST_F(PowerLossTest, ExpectedFailureResumesByItselfWithTwoAbsentServers) {
+  start_idle_cluster(5, 0);
+  skip_final_checks();
+  write_item("confirmed");
+  cut_all_power();
+  start_tables({0, 1, 2});
+  start_nodes();
+  run_for(10s);
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "confirmed"), "no_leader");
 }
 
 TEST_F(PowerLossTest, EmptyMemberProvesNothingAboutAddedServers) {
