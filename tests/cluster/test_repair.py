@@ -82,7 +82,7 @@ def test_scrub_succeeds_only_once_log_is_repaired(cluster):
             return (report["damaged_file_count"] > 0 or result.returncode != 0) and (result.returncode, report)
 
         exit_code, report = wait_until(find_damage, "the detection of the damage")
-        assert exit_code == 4 and "log" in report["errors"][table.name]
+        assert exit_code == 4 and "log" in report["errors"][table.get_option("--name")]
     wait_until(lambda: cluster.run_command("scrub").returncode == 0, "the repair")
     table.stop_process()
     table.start_if_stopped()

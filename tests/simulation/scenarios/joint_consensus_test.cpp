@@ -75,6 +75,7 @@ TEST_P(JointTopologyTest, MajorityOfOldMembersAloneCommitsNothing) {
 TEST_P(JointTopologyTest, ChangeEndsAfterPowerLossWithErasedMember) {
   start_joint_topology(GetParam());
   write_item("second");
+  run_for(100ms);
   ASSERT_TRUE(get_monitor().get_log_status(get_table(2)).topology().is_log_joint());
   cut_all_power();
   get_cluster().replace_disk(get_table(1), {});
