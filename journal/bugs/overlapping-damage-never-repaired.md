@@ -28,6 +28,9 @@ found them all. Scans, `scrub` and `backup` failed for good.
 
 **Tests.** `RowStoreTest.ScansRowBetweenOverlappingDamagedBlocks`, `DamageScannerTest.*` (a model comparison in both directions, and a row that is lost everywhere), `OverlappingBlockTest.*`.
 
+The tester's script passes. With a steady load and an open snapshot, scans were right at once, and the three repairs took 18 s (one run). The first waited 15 s for the snapshot's version, which
+no replica could scan, and the snapshot then failed for those keys.
+
 **Cost.** Up to 8 KiB for each table, on disk and in memory while it is open; 512 bytes for sequential keys with values of 100 bytes. Damage there counts as damage to the table's metadata.
 The CPU time in flushes and compactions was not measured. The first scan that meets a damaged block reads its whole table.
 

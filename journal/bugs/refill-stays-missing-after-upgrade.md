@@ -13,6 +13,8 @@ and makes the shard available, in one write.
 **Tests.** `MissingRefillTest.*`. They replace the expected failure, whose state had no publication in its trimmed log. No cluster reaches that state, and no fix could serve it: the disks
 are the same with and without a skipped write. `ServesNoRefillWithoutItsLaterWrites` shows such a write.
 
+On real processes, 0.3.0 left a refill missing and skipped three writes to it. After a rolling upgrade all rows were right, and a scrub found no difference (one run).
+
 **Cost.** Such a server reads the retained log and the shard once after each start. Not measured.
 
 **Limits.** The shard stays missing if over 1 GiB of writes followed the refill, or if it is empty and another shard of that import is not. Its rows and writes are kept. A forced drain of its

@@ -42,4 +42,4 @@ The first three are from reading the code.
 - A repair's probe accepts rows that the other replica has copied but not flushed, whereas the erasure of a whole store requires durable ones. [Fixed](../bugs/probe-accepts-unflushed-copy.md).
 - `status` compares whole shards. It misses a snapshot that one replica holds for some keys if that replica lacks it for others.
 - A new store that copies from a replica before that one's first scrub can inherit wrong rows, and is not scrubbed at once. [Fixed](../bugs/copy-inherits-unscrubbed-rows.md).
-- A read of a damaged live file made one replica discard its whole history after a crash during a repair. This was seen in a log, and not traced.
+- A read of a damaged live file made one replica discard its whole history after a crash during a repair. [Fixed](../bugs/damaged-table-discards-history.md).

@@ -326,6 +326,9 @@ class RocksRowStore final : public RowStore {
       if (!has_progress(reply) && request.keys().empty() && scan_damaged_range(request, version, reply, is_bulk)) {
         return {};
       }
+    } else if (const std::optional<std::string> name = find_linked_table(database_.get_tables(), result.error())) {
+      // Later writes hide the block from the probe. The repair of the table also mends its links in the history.
+      if (!get_damage()) std::ignore = verify_file(*name);
     } else if (!is_failed_read_call(result.error().message)) {
       LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, result.error().message);
       RETURN_IF_ERROR(raise_gc_watermark(flushed_version));

@@ -199,6 +199,26 @@ TEST_F(DamagedBlocksTest, NeedsNoErasureIfLaterWritesHideDamageOfIngestedFile) {
   EXPECT_TRUE(scan_range(*store_, kAllKeys, version_).rows.empty());
 }
 
+TEST_F(DamagedBlocksTest, KeepsHistoryIfOnlyOldVersionReadsDamagedBlockOfLiveTable) {
+  write_tables(1);
+  flip_bits(file_.bytes / 2, 1);
+  reopen_store();
+  const Version old_version = version_;
+  // Reads use the state of the first flush once the second has ended.
+  for (int flush = 0; flush < 2; ++flush) {
+    write_version(++version_, pack_mutations({{MutationType::clear_range, "key/009000", "key/011000"}}));
+    require_success(store_->flush_writes());
+  }
+  proto::ReadRequest request;
+  request.add_ranges()->set_begin("key/009500");
+  request.mutable_ranges(0)->set_end("key/010500");
+  proto::ReadReply reply;
+  require_success(store_->read_rows(request, old_version, reply));
+  EXPECT_TRUE(reply.ranges(0).has_resume_key());
+  EXPECT_LE(store_->get_gc_watermark(), old_version);
+  EXPECT_EQ(store_->locate_damage().value().ranges.size(), 1);
+}
+
 // An empty one would match no key.
 TEST_F(DamagedBlocksTest, NeverEmptiesIndexOfFilterPartitions) {
   write_tables(0);

@@ -169,6 +169,20 @@ std::vector<RowFile> list_table_files(rocksdb::DB& database, const KeyRange& ran
   return files;
 }
 
+std::optional<std::string> find_linked_table(rocksdb::DB& database, const Error& damage) {
+  constexpr std::string_view kPathPrefix = "  in ";
+  const std::size_t begin = damage.message.find(kPathPrefix);
+  if (!parse_block_handle(damage) || begin == std::string::npos) return std::nullopt;
+  const std::filesystem::path path =
+      damage.message.substr(0, damage.message.rfind(" offset ")).substr(begin + kPathPrefix.size());
+  for (Table& table : list_tables(database)) {
+    if (std::error_code error; std::filesystem::equivalent(path, table.directory + table.name, error)) {
+      return std::move(table.name);
+    }
+  }
+  return std::nullopt;
+}
+
 Result<void> verify_table_file(rocksdb::DB& database, const std::string& name) {
   const std::optional<Table> table = find_named_table(database, name);
   if (!table) return {};

@@ -9,6 +9,8 @@ namespace tillerkv {
 
 // The functions read the files, and use no cache. They are thread-safe.
 std::vector<RowFile> list_table_files(rocksdb::DB& database, const KeyRange& range);
+// Returns the name of the table that is a link to the file with the block that the message of `damage` names.
+std::optional<std::string> find_linked_table(rocksdb::DB& database, const Error& damage);
 // Verifies all checksums of table `name`, unless `database` no longer has it.
 Result<void> verify_table_file(rocksdb::DB& database, const std::string& name);
 
