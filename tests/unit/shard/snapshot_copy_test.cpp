@@ -365,6 +365,25 @@ TEST_F(SnapshotCopyTest, PinOfSilentClientIsNotOpenAndExpires) {
   for (const char name : {'a', 'b'}) EXPECT_GT(cluster.get_server(name).status.gc_watermark(), version) << name;
 }
 
+// The parameter names the servers that have no disk space for any version before the retention period.
+class RevokedCopyTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(RevokedCopyTest, CompletesAlthoughEachTransferOutlastsItsBaseVersion) {
+  ShardOptions options = get_slow_copy_options();
+  options.min_copy_file_bytes = 1;
+  ShardCluster cluster({{"", "abc"}}, options);
+  cluster.commit_rows(kRowCount, "first");
+  cluster.run_commits(2 * options.version_retention);
+  for (const char name : GetParam()) cluster.get_server(name).pin_usage.min_version = ~Version{0};
+  cluster.stop_server('c');
+  cluster.change_shards({{"", "abc", "d"}});
+  for (int second = 0; second < 90 && !cluster.is_durable('d'); ++second) cluster.run_commits(1s);
+  ASSERT_TRUE(cluster.is_durable('d'));
+  EXPECT_EQ(cluster.scan_server('d'), kRowCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(FullServers, RevokedCopyTest, testing::Values("ab", "d"));
+
 // A topology record does not advance the version, so both drops have the same interval in PastRanges.
 TEST(RepeatedCopyTest, KeepsRowsAfterOverlappingDropsAtOneVersion) {
   ShardOptions options = get_test_options();

@@ -163,13 +163,16 @@ Result<proto::CopyReply> CopySource::execute_request(const proto::CopyRequest& r
   const Version min_version = accepts_later_version ? find_oldest_needed_version(request) : request.version();
   proto::CopyReply reply;
   reply.set_is_confirmed(!state_.needs_scrub);
-  RETURN_IF_ERROR(select_prefix(*view, state_.retention.hold_version(min_version, loop_.get_time()), request, reply));
+  // It is higher if the replica has discarded min_version.
+  const Version held_version = state_.retention.hold_version(min_version, loop_.get_time());
+  RETURN_IF_ERROR(select_prefix(*view, held_version, request, reply));
   if (accepts_later_version) {
     reply.set_lacks_history(reply.version() > std::max(min_version, state_.retention.get_gc_watermark()));
     return reply;
   }
   if (reply.version() != request.version()) {
-    return make_error(ErrorCode::unavailable, "the replica lacks the versions below {}", reply.version());
+    return make_error(held_version > min_version ? ErrorCode::transaction_too_old : ErrorCode::unavailable,
+                      "the replica lacks the versions below {}", reply.version());
   }
   if (request.needs_intact_files()) {
     RETURN_IF_ERROR(exclude_ranges(state_.damaged_ranges.get_value(), request, reply));

@@ -10,7 +10,7 @@ constexpr Duration kCheckInterval = 250ms;
 
 // Higher for an error that says more about the requested rows.
 int rank_error(const Error& error) {
-  if (error.code == ErrorCode::corruption) return 2;
+  if (error.code == ErrorCode::corruption || error.code == ErrorCode::transaction_too_old) return 2;
   return error.code == ErrorCode::timeout ? 1 : 0;
 }
 

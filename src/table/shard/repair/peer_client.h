@@ -26,7 +26,7 @@ class PeerClient {
   // Calls `callback` once, within a few seconds and never from inside this call.
   void send_request(const std::string& server_name, proto::CopyRequest request, Callback callback);
   // Tries `server_names` in order until one succeeds; those with a recent failure last. If all fail, the error is
-  // `corruption` if any was, or else `timeout` if any was.
+  // `corruption` or transaction_too_old if any was, or else `timeout` if any was.
   void send_to_any(std::vector<std::string> server_names, const proto::CopyRequest& request, Callback callback);
   // Whether a recent request to server `name` had no definite reply.
   bool is_avoided(const std::string& name) const;

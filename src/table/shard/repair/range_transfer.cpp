@@ -34,7 +34,7 @@ void RangeTransfer::start_step() {
 
 bool RangeTransfer::has_found_unreadable_history() const {
   return history_ != History::none && phase_ != Phase::start &&
-         (failure_.code == ErrorCode::corruption ||
+         (failure_.code == ErrorCode::corruption || failure_.code == ErrorCode::transaction_too_old ||
           (failure_.code == ErrorCode::timeout && answered_kind_ != request_.kind()));
 }
 
@@ -141,8 +141,10 @@ Result<void> RangeTransfer::handle_rows(proto::CopyReply& reply) {
   }
   next_key_ = reply.end();
   row_bytes_ += reply.rows().size();
-  if (next_key_ < range_.end && row_bytes_ < kMaxRowBytes &&
-      context_.loop.get_time() < start_time_ + kMaxRowsDuration) {
+  // On a nearly full disk, no hold keeps the base version beyond the retention period.
+  const Duration max_duration =
+      history_ == History::none ? std::min(kMaxRowsDuration, context_.options.version_retention / 2) : kMaxRowsDuration;
+  if (next_key_ < range_.end && row_bytes_ < kMaxRowBytes && context_.loop.get_time() < start_time_ + max_duration) {
     end_step(State::ready);
     return {};
   }

@@ -39,7 +39,7 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   // Requires: State::failed.
   const Error& get_failure() const { return failure_; }
   // Whether the sources have offered versions that they could not read, because of damage or within the timeout of the
-  // first such request. A lost connection shows nothing. Requires: State::failed.
+  // first such request, or that a server then discarded. A lost connection shows nothing. Requires: State::failed.
   bool has_found_unreadable_history() const;
   // It shrinks to the prefix that the transfer covers.
   const KeyRange& get_range() const { return range_; }
