@@ -37,10 +37,11 @@ Result<Version> find_empty_version(const client::RawClient& client) {
 }
 
 Result<RestoreState> begin_restore(const Database& database, std::uint64_t backup_id, Version backup_version,
-                                   Duration timeout) {
+                                   bool is_default_version, Duration timeout) {
   const Instant deadline = std::chrono::steady_clock::now() + timeout;
   proto::CommitRequest request = create_restore_request(Restore::BEGIN, backup_id, backup_version);
   Restore& step = *request.mutable_admin()->mutable_restore();
+  step.set_is_default_version(is_default_version);
   std::random_device random;
   step.set_skipped_count(std::uniform_int_distribution(kMinSkippedCount, kMaxSkippedCount)(random));
   while (true) {
@@ -105,7 +106,8 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
                                   [](std::string_view, std::string_view) { return Result<void>(); }));
   }
 
-  Result<RestoreState> state = begin_restore(database, backup_id, backup_version, options.request_timeout);
+  Result<RestoreState> state = begin_restore(database, backup_id, backup_version,
+                                             !restore.version && !restore.is_standby, options.request_timeout);
   RETURN_IF_ERROR(state);
   const auto load_rows = [&] -> Result<Version> {
     Result<Version> version = import_rows(
@@ -124,6 +126,34 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
   if (version) return RestoreResult{backup_version, layout->sum_totals(), *version, list_lost_partitions(*partitions)};
   return make_error(version.error().code, "{}; the restore may be incomplete: repeat this command",
                     version.error().message);
+}
+
+// Fails unless a restore without a requested version may continue the incomplete one of `state`. Only its repetition or
+// another of its parts may, or a follower, which replays the later commits.
+Result<void> check_begun_version(const client::RawClient& client, const ArchiveSummary& summary,
+                                 const RestoreState& state, bool is_standby) {
+  const Version version = state.backup_version;
+  const Version newest_version = find_newest_version(summary, /*allows_partial=*/!is_standby).value_or(0);
+  if (newest_version <= version) return {};
+  if (is_standby) {
+    const auto interval = std::ranges::lower_bound(summary.intervals, version, {}, &RestorableInterval::max_version);
+    if (interval->min_version <= version) return {};
+    return make_error(ErrorCode::invalid_argument,
+                      "the cluster holds a part of version {}, which the archive can no longer restore; create the "
+                      "cluster again",
+                      version);
+  }
+  if (state.is_default_version) {
+    const Result<proto::ImportReply> imports =
+        query_imports(client, derive_job_name("restore", get_whole_key_space())).wait();
+    RETURN_IF_ERROR(imports);
+    if (imports->job().state() != proto::ImportJob::ABORTED) return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "the cluster has begun to load version {0}, and the archive's newest is {1}. Nothing was changed. "
+                    "For the newest, run this command with --follow and then `tillerkv promote`, or use a new cluster; "
+                    "to give up the later commits, add --version {0}",
+                    version, newest_version);
 }
 
 }  // namespace
@@ -157,7 +187,8 @@ Result<void> reserve_cluster(const Database& database, std::uint64_t backup_id, 
   const Result<ClusterHistory> history = confirm_history({database, std::min(timeout, kEmptinessReadTimeout)}).wait();
   RETURN_IF_ERROR(history);
   // A leader of release 0.3.0 would accept no other version afterwards.
-  if (history->description.epoch() != 0) RETURN_IF_ERROR(begin_restore(database, backup_id, 0, timeout));
+  if (history->description.epoch() != 0)
+    RETURN_IF_ERROR(begin_restore(database, backup_id, 0, /*is_default_version=*/false, timeout));
   return {};
 }
 
@@ -170,7 +201,9 @@ Result<RestoreResult> restore_cluster(const Database& database, const ArchiveRea
     if (!state->is_in_progress() || state->backup_id != archive.get_summary().backup_id || state->backup_version == 0) {
       return find_newest_version(archive.get_summary(), /*allows_partial=*/!restore.is_standby);
     }
-    RETURN_IF_ERROR(archive.refresh_summary());
+    const Result<ArchiveSummary> summary = archive.refresh_summary();
+    RETURN_IF_ERROR(summary);
+    RETURN_IF_ERROR(check_begun_version({database, options.request_timeout}, *summary, *state, restore.is_standby));
     return state->backup_version;
   };
   const Result<Version> version = select_version();

@@ -16,7 +16,7 @@ struct RestoreResult {
 };
 
 struct ClusterRestoreOptions {
-  // By default that of the cluster's incomplete restore, or else the newest. It is rounded down to the end of a batch.
+  // By default the newest when the restore first began. It is rounded down to the end of a batch.
   std::optional<Version> version;
   RestorePart part;
   bool is_standby = false;                         // The cluster then refuses commits until its promotion.

@@ -126,7 +126,9 @@ Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_f
   RETURN_IF_ERROR(position);
   if (!position->state.is_complete) {
     return make_error(ErrorCode::invalid_argument, "the cluster is not a standby cluster{}",
-                      position->state.is_in_progress() ? ": " + position->state.make_refusal().message : "");
+                      position->state.is_in_progress()
+                          ? ": its first load is incomplete; run `restore --follow` until it has ended"
+                          : "");
   }
   if (position->state.is_standby) {
     position =

@@ -24,6 +24,7 @@ struct RestoreState {
   std::uint64_t skipped_count = 0;     // Versions and owner lease IDs continue this far above those in the backup.
   std::uint64_t generation_floor = 0;  // Once complete: new sessions get a generation above this.
   bool is_standby = false;             // Once complete: the cluster follows the archive until it is promoted.
+  bool is_default_version = false;  // A restore without a requested version has chosen backup_version, as the newest.
 
   bool is_in_progress() const { return backup_id != 0 && !is_complete; }
   bool is_partial_at(Version version) const { return is_in_progress() || version < first_version; }

@@ -13,7 +13,8 @@ inline RestoreState decode_restore_state(const proto::RestoreState& state) {
           state.session_sequence_floor(),
           state.skipped_count(),
           state.generation_floor(),
-          state.is_standby()};
+          state.is_standby(),
+          state.is_default_version()};
 }
 
 inline proto::RestoreState encode_restore_state(const RestoreState& state) {
@@ -26,6 +27,7 @@ inline proto::RestoreState encode_restore_state(const RestoreState& state) {
   message.set_skipped_count(state.skipped_count);
   message.set_generation_floor(state.generation_floor);
   message.set_is_standby(state.is_standby);
+  message.set_is_default_version(state.is_default_version);
   return message;
 }
 

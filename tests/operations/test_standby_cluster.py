@@ -402,3 +402,42 @@ def test_follower_outlasts_log_file_that_is_marked_during_its_read(start_cluster
                 require_success(standby, "promote")
             assert follower.process.wait(300) == 0
     assert read_rows(standby) == read_rows(source)
+
+
+def interrupt_first_load(source, target, archive, *arguments):
+    """The archive receives another commit after `target` has begun to load it."""
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, LARGE_ROWS)
+    with start_archiver(source, archive):
+        version = require_success(source, "set", "earlier", "value")["version"]
+        wait_for_version(archive, version)
+        with start_slow_restore(target, archive, *(argument.format(version) for argument in arguments)):
+            pass
+        wait_for_version(archive, require_success(source, "set", "later", "value")["version"])
+
+
+@pytest.mark.parametrize("arguments", [("--follow",), ("--version", "{}"), ()], ids=["follow", "version", "abort"])
+def test_restore_does_not_complete_older_version_of_another_command(start_cluster, tmp_path, arguments):
+    source, target, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    interrupt_first_load(source, target, archive, *arguments)
+    if not arguments:
+        require_success(target, "restore", archive, "--abort")
+    assert "--follow" in require_failure(target, "restore", archive)
+    with BackgroundCommand(target, "restore", archive, "--follow"):
+        wait_until(lambda: target.get_status().get("is_standby_cluster"), "the first load", timeout=300)
+        require_success(target, "promote")
+    assert read_rows(target) == read_rows(source)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ChildProcessError, reason="a cluster keeps the version that it has begun to load"
+)
+def test_first_load_restarts_after_its_version_has_become_unrestorable(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    interrupt_first_load(source, standby, archive, "--follow")
+    for path in archive.glob("*.rows"):
+        path.unlink()
+    with start_archiver(source, archive), BackgroundCommand(standby, "restore", archive, "--follow") as follower:
+        wait_until(lambda: follower.process.poll() or standby.get_status().get("is_standby_cluster"), "a load", 300)
+        if follower.process.poll():
+            raise ChildProcessError("the follower has exited")

@@ -58,7 +58,8 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
   }
   RETURN_IF_ERROR(append_state({.backup_id = restore.backup_id(),
                                 .backup_version = restore.backup_version(),
-                                .skipped_count = restore.skipped_count()}));
+                                .skipped_count = restore.skipped_count(),
+                                .is_default_version = restore.is_default_version()}));
   resolver.advance_version(restore.backup_version() + restore.skipped_count());
   return {};
 }

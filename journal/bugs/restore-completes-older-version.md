@@ -1,0 +1,18 @@
+# A restore without `--version` completed the older version of another command
+
+**Found by** a model acting as tester (model-labelled), on real processes. Release 0.3.0 has it.
+
+**How it showed.** The original cluster was lost during a standby's first load. `promote` advised to repeat `tillerkv restore`, which exited with 0 at the version at which the follower had begun,
+without 100 later commits. An aborted `restore --version` had the same effect.
+
+**Cause.** Without `--version`, a restore adopted the cluster's begun version, whoever had chosen it.
+
+**Fix.** The cluster records whether that version was chosen as the newest by a restore without `--version`. Only then, and unless it was aborted, does such a command continue it below the archive's newest.
+Otherwise it fails, and names `--follow` with `promote`, which reach the newest. `promote` names `--follow` too.
+
+**Test.** `test_restore_does_not_complete_older_version_of_another_command`.
+
+**Cost and limits.** The repetition of a restore that 0.3.0 began needs `--version` if the archive has grown since. A repeated restore still ends at the version that was the newest at its first start.
+
+The begun version cannot be replaced, since a process of the earlier command may still publish its rows. If that version expires or loses a file, the cluster, which holds no served rows, must be created again.
+A follower now says so instead of retrying forever. `test_first_load_restarts_after_its_version_has_become_unrestorable` is an expected failure.
