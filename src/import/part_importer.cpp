@@ -119,6 +119,14 @@ Future<void> PartImporter::reserve_range() {
     // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
     const Result<void> emptiness = co_await check_range_is_empty();
     if (published && !emptiness && emptiness.error().code == ErrorCode::invalid_argument) {
+      for (const proto::KeyRange& lost : state->lost_ranges()) {
+        if (lost.end() <= plan_.range.begin || lost.begin() >= plan_.range.end) continue;
+        co_return make_error(
+            ErrorCode::range_lost,
+            "this input was published at version {}, and the range {} has been lost since; nothing was "
+            "changed. To import it again, clear the other keys of the prefix, and pass another --job",
+            published->version(), quote_range({lost.begin(), lost.end()}));
+      }
       published_part_ = published;
       co_return {};
     }

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 import tillerkv
-from cluster_harness import TIMEOUT, create_value, start_fault_cluster
+from cluster_harness import TIMEOUT, create_value, get_option, start_fault_cluster
 from local_cluster import wait_until
 
 VALUE_BYTES = 200
@@ -93,3 +93,25 @@ def test_purge_does_not_end_backup(cluster, tmp_path):
         while backup.poll() is None:
             cluster.run_command("purge", "--prefix", "player/1/", "--timeout", 8)
         assert backup.returncode == 0, backup.stderr.read()
+
+
+def test_purge_completes_although_a_log_member_is_replaced(cluster):
+    key, member = b"player/1/email", cluster.tables[0]
+    spare = cluster.add_server(member, "spare")
+    wait_until(lambda: cluster.get_table_status(spare), "the new server's registration")
+    cluster.database.run(lambda tx: tx.set(key, create_value(key, VALUE_BYTES)), timeout=TIMEOUT)
+    cluster.database.run(lambda tx: tx.clear(key), timeout=TIMEOUT)
+    member.stop_process()
+    command = cluster.build_command("purge", "--prefix", "player/1/", "--timeout", 240)
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as purge:
+        try:
+            assert "waiting for" in purge.stderr.readline()
+            replacement = ("replace-log", get_option(member, "--name"), "spare")
+            wait_until(lambda: cluster.run_command(*replacement).returncode == 0, "the replacement", timeout=120)
+            cluster.write_mebibytes(4)
+            member.start_if_stopped()
+            errors = purge.communicate()[1]
+            assert purge.returncode == 0, errors
+        finally:
+            purge.kill()
+    assert list_files_with_values(member, [key]) == []

@@ -329,3 +329,19 @@ def test_import_completes_while_zone_is_down(start_cluster, tmp_path):
             table.stop_process()
     with tillerkv.connect(cluster.addresses) as db:
         assert db.snapshot(allow_stale=True).get_range(b"p/", b"p0") == sorted(rows)
+
+
+def test_damaged_staged_file_of_one_replica_is_replaced(start_cluster, tmp_path):
+    cluster, rows = start_cluster(), sorted(generate_rows(b"p/", 200, 1000))
+    command = ["import", "--prefix", "p/", "--job", "parts", "--part"]
+    require_success(cluster, *command, "0/2", write_file(tmp_path / "first", rows[:100]))
+    table = cluster.tables[0]
+    table.stop_process()
+    (path,) = pathlib.Path(table.data_dir).glob("**/staged/*")
+    content = bytearray(path.read_bytes())
+    content[100] ^= 0xFF
+    path.write_bytes(content)
+    table.start_if_stopped()
+    cluster.wait_until_healthy(needs_history=False, timeout=300)
+    assert require_success(cluster, *command, "1/2", write_file(tmp_path / "second", rows[100:]))["is_published"]
+    assert read_prefix(cluster, b"p/") == rows

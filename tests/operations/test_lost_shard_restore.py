@@ -164,3 +164,17 @@ def test_follower_reloads_if_refill_of_standby_cluster_needs_missing_row_file(st
     with start_archiver(source, archive), BackgroundCommand(standby, "restore", archive, "--follow"):
         require_success(standby, "promote", "--timeout", 240)
     assert read_rows(standby) == read_rows(source)
+
+
+def test_repeated_import_does_not_report_success_for_its_lost_range(start_cluster, tmp_path):
+    def import_rows(cluster, key):
+        """Imports all rows again, as one job whose prefix is empty."""
+        rows = read_rows(cluster)
+        with tillerkv.connect(cluster.addresses) as db:
+            db.run(lambda transaction: transaction.clear_range(b"", b"\xff"), timeout=300)
+        require_success(cluster, "import", "--prefix", "", write_file(path, [(key, b"") for key, _ in rows]))
+
+    path = tmp_path / "rows.jsonl"
+    setup = kill_user_shard(start_cluster, tmp_path, import_rows)
+    declare_disks_lost(setup.cluster, setup.shard["replicas"])
+    assert "nothing was changed" in require_failure(setup.cluster, "import", "--prefix", "", path)

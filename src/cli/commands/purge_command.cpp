@@ -47,6 +47,12 @@ class RevocationPolicy {
   Instant start_time_;
 };
 
+bool has_lost_log_server(const proto::Topology& previous, const proto::Topology& next) {
+  return next.index() > previous.index() && std::ranges::any_of(previous.servers(), [&](const proto::Server& server) {
+           return is_log_assigned(previous, server.name()) && !is_log_assigned(next, server.name());
+         });
+}
+
 // Returns what remains to be done, or an empty string.
 Result<std::string> run_round(const ClusterState& state, PurgeProgress& progress) {
   if (state.topology.servers().empty()) return "no node that replied knows the table servers";
@@ -88,16 +94,26 @@ Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
   const Result<Database> database = connect_client({.node_addresses = arguments.node_addresses});
   RETURN_IF_ERROR(database);
   RevocationPolicy revocation(*database, arguments.timeout);
-  const Result<Version> version =
-      client::RawClient(*database, std::min<Duration>(arguments.timeout, 30s)).confirm_version().wait();
+  const client::RawClient client(*database, std::min<Duration>(arguments.timeout, 30s));
+  const Result<Version> version = client.confirm_version().wait();
   RETURN_IF_ERROR(version);
-  PurgeProgress progress(
-      arguments.prefix.empty() ? KeyRange{"", std::string(kKeySpaceEnd)} : get_prefix_range(arguments.prefix),
-      *version);
+  const KeyRange range =
+      arguments.prefix.empty() ? KeyRange{"", std::string(kKeySpaceEnd)} : get_prefix_range(arguments.prefix);
+  PurgeProgress progress(range, *version);
+  std::optional<proto::Topology> known_topology;
   for (std::string last_causes;; std::this_thread::sleep_for(kPollInterval)) {
+    const ClusterState state = collect_cluster_state(arguments.node_addresses, {}, kStatusTimeout);
+    // A former member's log is replaced only by a base from after its removal, so the purge starts again there.
+    if (!known_topology || has_lost_log_server(*known_topology, state.topology)) {
+      if (const Result<Version> current_version = client.confirm_version().wait()) {
+        progress = PurgeProgress(range, *current_version);
+        known_topology = state.topology;
+      }
+    } else if (state.topology.index() > known_topology->index()) {
+      known_topology = state.topology;
+    }
     progress.allow_revocation(revocation.check_revocation());
-    const Result<std::string> round =
-        run_round(collect_cluster_state(arguments.node_addresses, {}, kStatusTimeout), progress);
+    const Result<std::string> round = run_round(state, progress);
     RETURN_IF_ERROR(round);
     const std::string& causes = *round;
     if (causes.empty()) break;

@@ -76,7 +76,8 @@ Result<void> StagedDirectory::write_file(std::string_view name, std::string_view
 }
 
 Result<std::unique_ptr<StagedFileReader>> StagedDirectory::open_file(std::string_view name) {
-  RETURN_IF_ERROR(validate_staged_name(name));
+  // A file that list_files reports as damaged must count as absent here too, or no server would send it again.
+  RETURN_IF_ERROR(describe_file(name));
   auto file = std::make_shared<rocksdb::SstFileReader>(rows_options_);
   RETURN_IF_ERROR(convert_status(file->Open(get_path(name))));
   return std::make_unique<TableReader>(std::make_unique<RocksLayer>([file](rocksdb::ReadOptions& options) {
