@@ -87,6 +87,9 @@ void add_shard_problems(const ClusterState& state, const TableState& table, cons
                                    status.applied_point().index(), state.committed_index,
                                    lacks_source ? ", and reaches no log replica with newer records" : ""));
   }
+  if (status.is_copying_staged_files()) {
+    output.add_problem(ProblemKind::copying, "is sending the staged files of an import to a new replica");
+  }
   const auto missing_count = std::ranges::count(status.shards(), 0U, &proto::ShardReport::readable_from);
   if (missing_count > 0) {
     output.add_problem(ProblemKind::copying,

@@ -77,8 +77,13 @@ void ShardSealer::start_copy(const ShardId& shard_id, const proto::Topology& top
   if (!target) return;
   count_probe("import_files_copied");
   work_[shard_id];
-  advance_copy(std::make_shared<Copy>(shard_id, *target, files), Request::FIND);
+  copy_files({.job_id = shard_id.first,
+              .target = *target,
+              .unsent_files = files,
+              .handle_end = std::bind_front(&ShardSealer::end_work, this, shard_id)});
 }
+
+void ShardSealer::copy_files(Copy copy) { advance_copy(std::make_shared<Copy>(std::move(copy)), Request::FIND); }
 
 void ShardSealer::end_work(const ShardId& shard_id, const Result<void>& result) {
   if (result) {
@@ -129,24 +134,25 @@ Result<std::string> ShardSealer::read_file(const std::string& name) const {
 }
 
 void ShardSealer::advance_copy(const std::shared_ptr<Copy>& copy, Request::Kind kind) {
-  if (copy->unsent_files.empty()) return end_work(copy->shard_id, {});
+  if (copy->unsent_files.empty()) return copy->handle_end({});
   const auto message = std::make_shared<proto::Message>();
   Request& request = *message->mutable_staging_request();
   request.set_kind(kind);
-  request.set_job_id(copy->shard_id.first);
+  request.set_job_id(copy->job_id);
   request.set_server_name(copy->target.name());
   request.set_file_name(copy->unsent_files.back().name);
   if (kind == Request::WRITE) {
     Result<std::string> rows = read_file(request.file_name());
-    if (!rows) return end_work(copy->shard_id, std::unexpected(rows.error()));
+    if (!rows) return copy->handle_end(std::unexpected(rows.error()));
     request.set_rows(std::move(*rows));
   }
   connections_.send_request(copy->target.address(), message, [this, copy, kind](Result<proto::StagingReply> reply) {
     if (!reply) {
-      return end_work(copy->shard_id, make_error(ErrorCode::unavailable, "table server {}: {}", copy->target.name(),
-                                                 reply.error().message));
+      return copy->handle_end(
+          make_error(ErrorCode::unavailable, "table server {}: {}", copy->target.name(), reply.error().message));
     }
     if (kind == Request::FIND && !reply->is_complete()) return advance_copy(copy, Request::WRITE);
+    if (kind == Request::WRITE) copy->handle_write();
     copy->unsent_files.pop_back();
     advance_copy(copy, Request::FIND);
   });

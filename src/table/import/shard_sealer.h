@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 
@@ -20,10 +21,20 @@ Result<void> check_staging_space(const RowStoreStatistics& statistics, std::size
 // them. It also removes the files of ended jobs. Its methods run on `loop`, which blocks while the disk does.
 class ShardSealer {
  public:
+  struct Copy {
+    std::uint64_t job_id = 0;
+    proto::Server target;
+    std::vector<StagedFile> unsent_files;
+    std::function<void()> handle_write = [] {};  // The target has stored a file.
+    std::function<void(const Result<void>&)> handle_end;
+  };
+
   ShardSealer(EventLoop& loop, ShardState& state, const Identity& identity);
 
   // Answers a COUNT or SEAL request for an active job of `view`.
   Result<proto::StagingReply> handle_request(const proto::StagingRequest& request, const ShardViewPtr& view);
+  // Sends the files that the target lacks, one at a time.
+  void copy_files(Copy copy);
 
  private:
   using ShardId = std::pair<std::uint64_t, std::string>;  // The job, and the begin of the shard.
@@ -34,11 +45,6 @@ class ShardSealer {
     ShardFiles::Group input;
     FileMerger merger;
     RowTotals written_totals;
-  };
-  struct Copy {
-    ShardId shard_id;
-    proto::Server target;
-    std::vector<StagedFile> unsent_files;
   };
 
   void advance_merge();

@@ -71,6 +71,7 @@ StagingServer::StagingServer(Host& host, ShardState& state, const Identity& iden
       state_(state),
       server_name_(identity.name),
       sealer_(sealer_loop_, state, identity),
+      replicator_(sealer_loop_, state, sealer_, identity.name),
       connections_(loop_, identity),
       server_(host, loop_, Service::staging, identity, kStagingIdleTimeout, Role::read_write,
               {.handle_message = std::bind_front(&StagingServer::handle_message, this)}),
@@ -124,6 +125,11 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
         reply.error().message =
             fmt::format("its relay {}: {}", call->message->staging_request().server_name(), reply.error().message);
       complete_step(*call, std::move(reply));
+    });
+  }
+  if (request.kind() == Request::WRITE) {
+    sealer_loop_.post([this, job_id = request.job_id(), key = std::string(ByteReader(request.rows()).read_string())] {
+      replicator_.handle_write(job_id, key);
     });
   }
   post_call(call);

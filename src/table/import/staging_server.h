@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "protocol/channel_server.h"
-#include "table/import/shard_sealer.h"
+#include "table/import/staged_file_replicator.h"
 
 namespace tillerkv {
 
@@ -55,6 +55,7 @@ class StagingServer {
   ShardState& state_;
   std::string server_name_;
   ShardSealer sealer_;
+  StagedFileReplicator replicator_;
   StagingConnections connections_;
   ChannelServer server_;
   std::unique_ptr<Timer> stall_timer_;  // Runs while disk_queues_ has calls.

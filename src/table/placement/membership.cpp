@@ -175,7 +175,9 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
   auto& servers = *next.mutable_servers();
   for (auto server = servers.begin(); server != servers.end();) {
     // The topology that ended the server's last role is committed before the server is removed.
-    if (server->is_draining() && !has_role(*view.topology, server->name())) {
+    const auto& status = view.get_server(server->name()).status;
+    const bool is_needed_by_import = status && status->is_copying_staged_files();
+    if (server->is_draining() && !has_role(*view.topology, server->name()) && !is_needed_by_import) {
       count_probe("server_retired");
       LOG_INFO("table server {} is drained and can be stopped", server->name());
       if (next.retired_names_size() >= kMaxRetiredNames) next.mutable_retired_names()->DeleteSubrange(0, 1);

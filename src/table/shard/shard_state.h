@@ -89,6 +89,7 @@ struct ShardState {
   std::atomic<bool> needs_scrub = false;         // As in ShardPosition.
   // Of the replies that were copied from replicas that needed a scrub. Only the apply loop uses it.
   std::uint64_t unconfirmed_copy_count = 0;
+  std::atomic<bool> is_copying_staged_files = false;  // As in ShardStatus.
   Guarded<std::optional<Error>> store_error;
   Guarded<RowStoreStatistics> statistics;
   Guarded<std::shared_ptr<const ShardMeasurements>> shard_measurements;

@@ -111,8 +111,7 @@ TEST_F(ImportTest, WatchFiresAtPublication) {
   EXPECT_GE(require_value(wait_for(std::move(watch))), version);
 }
 
-// Expected to fail: a move copies no staged files. The part can be sent again.
-TEST_F(ImportTest, ExpectedFailureKeepsPartWhileAllItsReplicasAreDrained) {
+TEST_F(ImportTest, KeepsPartWhileAllItsReplicasAreDrained) {
   begin_parts(6, 1);
   require_value(wait_for(stage_part(0)));
   const proto::Topology topology = get_monitor().get_topology();
@@ -122,7 +121,7 @@ TEST_F(ImportTest, ExpectedFailureKeepsPartWhileAllItsReplicasAreDrained) {
     require_value(execute_admin(request));
     wait_until([&] { return contains_name(get_monitor().get_topology().retired_names(), name); }, 120s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(publish_job())), "range_lost");
+  EXPECT_TRUE(is_success(publish_job()));
   require_value(wait_for(stage_part(0)));
   require_value(publish_job());
   EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
