@@ -169,10 +169,10 @@ def test_follower_reloads_if_refill_of_standby_cluster_needs_missing_row_file(st
 def test_repeated_import_does_not_report_success_for_its_lost_range(start_cluster, tmp_path):
     def import_rows(cluster, key):
         """Imports all rows again, as one job whose prefix is empty."""
-        rows = read_rows(cluster)
+        rows = [(key, value.hex()[: len(value)].encode()) for key, value in read_rows(cluster)]
         with tillerkv.connect(cluster.addresses) as db:
             db.run(lambda transaction: transaction.clear_range(b"", b"\xff"), timeout=300)
-        require_success(cluster, "import", "--prefix", "", write_file(path, [(key, b"") for key, _ in rows]))
+        require_success(cluster, "import", "--prefix", "", write_file(path, rows))
 
     path = tmp_path / "rows.jsonl"
     setup = kill_user_shard(start_cluster, tmp_path, import_rows)
