@@ -178,6 +178,36 @@ TEST(RepairTest, SavedRecordsSurviveRestartsAndTopologyChanges) {
   }
 }
 
+TEST(RepairTest, ContinuesIfSavedRecordsReachTheGapAndLogIsTrimmedWhileTheyAreApplied) {
+  RepairCluster cluster;
+  cluster.trim_log();
+  cluster.damage_store('a');
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return cluster.is_erased('a'); }));
+  for (const char name : {'b', 'c'}) {
+    cluster.get_server(name).inject_error = [](RowStoreOperation operation) -> Result<void> {
+      if (operation == RowStoreOperation::read) return make_error(ErrorCode::corruption, "injected");
+      return {};
+    };
+  }
+  cluster.run_commits(5s);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  int write_count = 0;  // To the restored rows.
+  cluster.get_server('a').inject_error = [&](RowStoreOperation operation) -> Result<void> {
+    if (operation != RowStoreOperation::write || cluster.is_erased('a')) return {};
+    ++write_count;
+    block_running_loop(2ms);
+    return {};
+  };
+  // Without commits, the gap ends with the last saved record.
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return write_count >= 5; }, 60s));
+  cluster.run_commits(100ms);
+  cluster.log.trim_through(cluster.log.get_point().index - 1);
+  cluster.run_commits(5s);
+  for (const char name : {'a', 'b', 'c'}) cluster.get_server(name).inject_error = nullptr;
+  cluster.run_commits(15s);
+  EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
+}
+
 // The restored rows are outdated, and only a copy from the damaged replicas can create an intact one.
 TEST(RepairTest, CopiesRowsIfLogIsTrimmedPastSavedRecordsWhileTheyAreApplied) {
   RepairCluster cluster;
