@@ -1,6 +1,8 @@
 """`tillerkv restore --lost-shards`."""
 
+import random
 import signal
+import subprocess
 
 import pytest
 import tillerkv
@@ -8,7 +10,7 @@ from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
 from lost_shard_support import find_user_shard, kill_shard_replicas, kill_user_shard
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
-from test_backup import read_rows, require_failure, require_success
+from test_backup import read_rows, require_failure, require_success, write_rows
 from test_import import generate_rows, write_file
 from test_standby_cluster import start_follower, wait_until_replayed
 from test_zones import FAST_MOVES, run_successfully
@@ -166,15 +168,39 @@ def test_follower_reloads_if_refill_of_standby_cluster_needs_missing_row_file(st
     assert read_rows(standby) == read_rows(source)
 
 
-def test_repeated_import_does_not_report_success_for_its_lost_range(start_cluster, tmp_path):
-    def import_rows(cluster, key):
-        """Imports all rows again, as one job whose prefix is empty."""
-        rows = [(key, value.hex()[: len(value)].encode()) for key, value in read_rows(cluster)]
-        with tillerkv.connect(cluster.addresses) as db:
-            db.run(lambda transaction: transaction.clear_range(b"", b"\xff"), timeout=300)
-        require_success(cluster, "import", "--prefix", "", write_file(path, rows))
+def test_standby_without_cursor_keeps_commits_of_missing_log_file(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6), tmp_path / "archive"
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, [(b"row/%d" % index, random.randbytes(500_000)) for index in range(8)])
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        earlier_paths = set(archive.glob("*.log"))
+        wait_until_replayed(source, standby)
+    for path in set(archive.glob("*.log")) - earlier_paths:
+        path.unlink()
+    # The limit lets the writer mark the files, and not copy the rows.
+    command = ["prlimit", "--fsize=2000000", *source.build_command("backup", archive, "--continuous")]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as writer:
+        try:
+            assert any("is missing" in line for line in writer.stderr)
+        finally:
+            writer.kill()
+    lose_shard(standby)
+    with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
+        try:
+            assert b"could undo" in next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+        finally:
+            follower.kill()
+    with start_archiver(source, archive), BackgroundCommand(standby, "restore", archive, "--follow"):
+        require_success(standby, "promote", "--timeout", 240)
+    assert read_rows(standby) == read_rows(source)
 
-    path = tmp_path / "rows.jsonl"
-    setup = kill_user_shard(start_cluster, tmp_path, import_rows)
-    declare_disks_lost(setup.cluster, setup.shard["replicas"])
-    assert "nothing was changed" in require_failure(setup.cluster, "import", "--prefix", "", path)
+
+def test_repeated_import_does_not_report_success_for_its_lost_range(start_cluster, tmp_path):
+    def select_imported_shard(shards):
+        return find_user_shard([shard for shard in shards if shard["begin"] > "p/"])
+
+    cluster = start_cluster("--tables", 6, *FAST_MOVES)
+    command = ("import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 2500, 10_000)))
+    require_success(cluster, *command)
+    lose_shard(cluster, select_shard=select_imported_shard)
+    assert "nothing was changed" in require_failure(cluster, *command)
