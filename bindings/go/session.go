@@ -151,7 +151,7 @@ func (s *Session) WaitUntilFenced(ctx context.Context) error {
 }
 
 // Close refuses further calls, waits for the earlier ones, frees the cache, and releases the client ID from its lease.
-// Garbage collection of a session does the same.
+// Garbage collection of a session also ends it, but leaves the client ID with its lease.
 func (s *Session) Close() error { return s.CloseContext(context.Background()) }
 
 // CloseContext is like Close. If ctx ends first, the closing continues in the background.

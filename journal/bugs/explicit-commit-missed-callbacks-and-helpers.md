@@ -27,4 +27,5 @@ The commit must be decided before then, so it either refuses the correct program
 | Runs on a thread or a greenlet | Has made its writes, has signalled that, and continues |
 | Was started by another task, or with another context | Has passed the transaction to the committing task, and waits for its signal (`test_task_may_commit_for_one_that_waits_for_an_event`) |
 
-These show that no rule is complete. They leave room for partial ones, such as one for a greenlet that has not started, which was not tried.
+These show that no rule is complete. One partial rule was added: the blocking `commit()` fails if a greenlet that has not started holds the transaction
+(`test_scheduled_greenlet_fails_only_the_commit_of_a_transaction_that_it_holds`). Under gevent each commit therefore lists the young generations, and misses a greenlet that has left them.

@@ -88,3 +88,31 @@ for key in b"held", b"unrelated":
     )
     assert (result.returncode, result.stderr) == (0, "")
     assert db.snapshot().get_range(b"a", b"z") == [(b"unrelated", b"")]
+
+
+def test_scheduled_greenlet_fails_only_the_commit_of_a_transaction_that_it_holds(db, shared_cluster):
+    result = run_script(
+        f"""
+import gevent.monkey
+gevent.monkey.patch_all()
+import gc, tillerkv
+gc.disable()
+db = tillerkv.connect("{shared_cluster.addresses}")
+functions = {{
+    b"spawned": lambda tx: gevent.spawn(gevent.sleep, 3600, tx),
+    b"delayed": lambda tx: gevent.spawn_later(3600, lambda: tx.set(b"credit", b"")),
+    b"joined": lambda tx: gevent.joinall([gevent.spawn(tx.get, b"key")]),
+    b"killed": lambda tx: gevent.spawn_later(3600, print, tx).kill(),
+    b"unrelated": lambda tx: gevent.spawn_later(3600, print),
+}}
+for key, function in functions.items():
+    try:
+        with db.begin() as tx:
+            tx.set(key, b"")
+            work = function(tx)
+    except tillerkv.InvalidArgumentError:
+        pass
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    assert [key for key, _ in db.snapshot().get_range(b"a", b"z")] == [b"joined", b"killed", b"unrelated"]

@@ -310,6 +310,19 @@ async def write_during_shutdown(tx, holds_transaction):
     while not asyncio.current_task().cancelling():
         await tx.get(b"other")
 
+async def cancel_run_and_exit(db):
+    async def read_and_write(tx):
+        has_started.set()
+        while not asyncio.current_task().cancelling():
+            await tx.get(b"other")
+        tx.set(b"gold", b"1")
+
+    has_started = asyncio.Event()
+    task = asyncio.create_task(db.run(read_and_write))
+    await has_started.wait()
+    task.cancel()
+    raise SystemExit(3)
+
 async def commit_conflict(db):
     await (tx := db.begin()).get(b"other")
     tx.set(b"gold", b"1")
@@ -345,6 +358,7 @@ asyncio.run(main())
         ("asyncio.create_task(db.run(write_gold))", 0, b"1"),
         ("asyncio.create_task(write_in_block(db, has_mistake=True))", 1, None),
         ("await commit_conflict(db)", 1, None),
+        ("await cancel_run_and_exit(db)", 3, None),
         ("await commit_beside_task(db)", 1, None),
         ("await cancel_other_run_behind_check(db)", 0, b"1"),
     ],

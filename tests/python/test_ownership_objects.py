@@ -132,3 +132,19 @@ def test_cancelled_task_that_stays_referenced_releases_the_claims_of_its_loop(db
             assert task.cancelled()
 
     asyncio.run(cancel_loop())
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_close_of_a_lease_abandons_only_its_own_run_on_the_same_thread(db, client_id, is_bulk):
+    def write_and_close(tx):
+        tx.set(b"gold", b"")
+        lease.close(30)
+
+    lease, other_lease = db.open_lease(client_id, ttl=600), db.open_lease(client_id + b"/other", ttl=600)
+    session = (
+        next(db.open_sessions({client_id: []}, lease=lease))[1] if is_bulk else db.open_session(client_id, lease=lease)
+    )
+    session.run(lambda tx: other_lease.close())
+    with pytest.raises(tillerkv.Error) as raised:
+        session.run(write_and_close, timeout=600)
+    assert (raised.value.code, db.snapshot().get(b"gold")) == ("cancelled", None)

@@ -129,6 +129,7 @@ class Transaction(_Reader, _common.TransactionBase):
         """
         if not self._was_commit_called:
             _pending_work.check_thread_timers(self)
+            _pending_work.check_scheduled_greenlets(self)
         return wait_for(self._start_commit(client_id, sequence, timeout))
 
     def __enter__(self) -> Self:
@@ -244,13 +245,17 @@ class _TransactionSource(_common.SourceBase):
         return result
 
     def _abandon_enclosing_runs(self) -> None:
-        """A `run` cannot finish while its own function, or a signal handler on its thread, is waiting in `close`."""
-        for (thread_id, consumer), (source, claim) in _running_claims.copy().items():
-            if thread_id == threading.get_ident() and self._calls in source._calls.lineage:
-                consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
-        for (thread_id, attempt), source in _running_sources.copy().items():
-            if thread_id == threading.get_ident() and self._calls in source._calls.lineage:
-                attempt.abandon_run()
+        _abandon_runs_of_thread(lambda source: self._calls in source._calls.lineage)
+
+
+def _abandon_runs_of_thread(is_closing: Callable[[_TransactionSource], bool]) -> None:
+    """A `run` cannot finish while its own function, or a signal handler on its thread, is waiting in `close`."""
+    for (thread_id, consumer), (source, claim) in _running_claims.copy().items():
+        if thread_id == threading.get_ident() and is_closing(source):
+            consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
+    for (thread_id, attempt), source in _running_sources.copy().items():
+        if thread_id == threading.get_ident() and is_closing(source):
+            attempt.abandon_run()
 
 
 class Session(_TransactionSource, _common.SessionBase):
@@ -260,11 +265,12 @@ class Session(_TransactionSource, _common.SessionBase):
     previous one's commit has been submitted, and sees its writes. As a context manager, the session closes at the end.
     """
 
-    __slots__ = ("_calls",)
+    __slots__ = ("_calls", "_lease")
 
     def __init__(self, database: _native.Database, database_calls: CallGroup, session: _native.Session) -> None:
         super().__init__(database, session)
         self._calls = CallGroup(database_calls)
+        self._lease: OwnerLease | None = None
 
     def submit(
         self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT, *, record: RunRecord | None = None
@@ -372,6 +378,7 @@ class OwnerLease(_ownership.OwnerLeaseBase):
 
     def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Ends the lease, which keeps its sessions until they are claimed."""
+        _abandon_runs_of_thread(lambda source: isinstance(source, Session) and source._lease is self)
         wait_for(self._lease.close(timeout))
 
     def __enter__(self) -> Self:
@@ -451,6 +458,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
         )
         try:
             session = self._sessions.wrap_session(wait_for(opening.operation))
+            session._lease = lease
             opening.accept()
             return session
         finally:
@@ -469,9 +477,17 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
         It uses the capacity that commits and `open_session` leave. `timeout` bounds the whole call.
         """
+
+        def convert_result(pair: tuple[bytes, object]) -> tuple[bytes, Session | Error]:
+            client_id, result = session_table.convert_result(pair)
+            if isinstance(result, Session):
+                result._lease = lease
+            return client_id, result
+
+        session_table = self._sessions
         requests, native_lease = _ownership.normalize_requests(sessions), _ownership.get_native_lease(lease)
         stream = _native.open_sessions(self._database, requests, timeout, pipeline_depth, native_lease, expected_owner)
-        return Stream(self._database, stream, math.inf, self._sessions.convert_result)
+        return Stream(self._database, stream, math.inf, convert_result)
 
     def read_session_events(self, timeout: float = math.inf) -> Stream[tuple[Session, SessionEventKind]]:
         """Yields (session, "fenced"), or (session, "written") after another client's write to its `cache_ranges`.

@@ -8,16 +8,21 @@ from collections.abc import Awaitable
 from ._interruption import is_runner_closing
 
 
-class Turn(asyncio.Future[None]):
-    """One call's position in `CheckQueues`. A cancelled task receives its CancelledError only when this completes."""
+class CallWait(asyncio.Future[None]):
+    """What the task of a run or a commit waits for."""
 
-    is_ready = False
-    # True if the task was cancelled before the end of `asyncio.run`.
+    # True if the task was cancelled before the end of `asyncio.run`, although it may resume only during that.
     has_early_cancellation = False
 
     def cancel(self, msg: object = None) -> bool:
         self.has_early_cancellation = self.has_early_cancellation or not is_runner_closing()
-        return False
+        return not isinstance(self, Turn) and super().cancel(msg)
+
+
+class Turn(CallWait):
+    """One call's position in `CheckQueues`. A cancelled task receives its CancelledError only when this completes."""
+
+    is_ready = False
 
 
 class CheckQueues:

@@ -246,6 +246,16 @@ def check_thread_timers(transaction: TransactionBase) -> None:
         transaction._transaction.invalidate(PENDING_WORK_REASON)
 
 
+def check_scheduled_greenlets(transaction: TransactionBase) -> None:
+    """Fails `transaction` if a greenlet that has yet to start holds it. Visits only the young generations."""
+    if gevent := sys.modules.get("gevent.greenlet"):
+        # One that is scheduled or running is true, and one that is suspended has a frame.
+        greenlets = [value for value in _native.list_instances((gevent.Greenlet,), 1) if value and not value.gr_frame]
+        greenlets = [value for value in greenlets if value is not sys.modules["greenlet"].getcurrent()]
+        if greenlets and _is_held_by(transaction, greenlets):
+            transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+
 def _is_waiting(timer: threading.Timer) -> bool:
     """A function that has started may have signalled its completion already."""
     if count_waiters := getattr(timer.finished, "linkcount", None):

@@ -16,7 +16,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from typing import Any, Self, TypeVar, cast, overload
 
 from . import _common, _native, _ownership, _pending_work
-from ._call_order import CheckQueues, Turn
+from ._call_order import CallWait, CheckQueues, Turn
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error, LeaseRecord
@@ -105,12 +105,12 @@ async def _wait_for(operation: "_native.Operation[_T]", call: "_Call | None" = N
     token = next(waiters.tokens)
     if operation.subscribe(waiters.queue, token):
         while True:
-            future = waiters.futures[token] = loop.create_future()
+            future = waiters.futures[token] = loop.create_future() if call is None else CallWait(loop=loop)
             try:
                 await future
                 break
             except asyncio.CancelledError:
-                if call is None or not call.defer_cancellation():
+                if call is None or cast(CallWait, future).has_early_cancellation or not call.defer_cancellation():
                     raise
                 if operation.is_finished():
                     break
