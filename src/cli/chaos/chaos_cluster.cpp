@@ -105,11 +105,18 @@ Result<void> ChaosCluster::wait_for_redundancy() {
 
 Result<void> ChaosCluster::scrub_replicas() {
   std::uint64_t difference_count = 0;
-  RETURN_IF_ERROR(wait_until("a complete scrub", [&] {
-    const ScrubResult result = scrub_cluster(collect_state(), {"", std::string(kKeySpaceEnd)}, kWaitTimeout);
-    difference_count = result.counts.divergent_range_count() + result.counts.disputed_range_count();
-    return difference_count > 0 || (result.is_complete() && result.counts.compared_bytes() > 0);
-  }));
+  ScrubResult scrub;
+  Result<void> result = wait_until("a complete scrub", [&] {
+    scrub = scrub_cluster(collect_state(), {"", std::string(kKeySpaceEnd)}, kWaitTimeout);
+    difference_count = scrub.counts.divergent_range_count() + scrub.counts.disputed_range_count();
+    return difference_count > 0 || (scrub.is_complete() && scrub.counts.compared_bytes() > 0);
+  });
+  if (!result) {
+    result.error().message += fmt::format("; the last one compared {} bytes and skipped {} range(s)",
+                                          scrub.counts.compared_bytes(), scrub.counts.skipped_range_count());
+    for (const auto& [name, message] : scrub.errors) result.error().message += fmt::format("; {}: {}", name, message);
+    return result;
+  }
   if (difference_count == 0) return {};
   return make_error(ErrorCode::corruption, "the replicas differ in {} range(s), which their logs name",
                     difference_count);
