@@ -153,7 +153,10 @@ Future<void> Engine::take_over_ended_leases() {
 
 Future<void> Engine::take_over_share(LeaseRecord ended, ListSessionsOptions share) {
   const Instant begin = loop_.get_time();
-  auto progress_read = client_->begin({.allow_stale = true}).get(make_progress_key(ended.id));
+  // The first read of a transaction would wait for the node's backlog of commits.
+  const Result<Snapshot> snapshot = co_await client_->snapshot({.allow_stale = true});
+  if (!snapshot) co_return std::unexpected(snapshot.error());
+  auto progress_read = snapshot->get(make_progress_key(ended.id));
   const Result<std::vector<std::string>> client_ids = co_await client_->list_sessions(ended.id, share);
   const Result<std::optional<std::string>> progress = co_await progress_read;
   if (!client_ids || !progress) co_return std::unexpected(client_ids ? progress.error() : client_ids.error());

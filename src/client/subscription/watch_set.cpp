@@ -278,6 +278,7 @@ void WatchSet::compare_rows(std::uint64_t id, Watch& watch) {
 
 void WatchSet::read_rows(std::uint64_t id, Watch& watch) {
   const auto reader = std::make_shared<TransactionState>(owner_.lock(), nullptr, BeginOptions{.allow_stale = true});
+  if (is_safeguard_enabled("watch_bypasses_admission")) reader->bypass_admission();
   auto handle_rows = [this, id, state = reader.get()](Result<ReadResult>&& result) {
     Watch* watch = find_watch(id);
     if (!watch) return;

@@ -292,7 +292,7 @@ void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
   const bool is_outdated = cached_reads_ && !cached_reads_->has_snapshot_version() &&
                            get_snapshot_version() < cached_reads_->get_cache().get_min_server_version();
   request.set_version(is_outdated ? 0 : get_snapshot_version());
-  request.set_starts_transaction(get_snapshot_version() == 0);
+  request.set_starts_transaction(needs_admission_ && get_snapshot_version() == 0);
   const Instant deadline = read->deadline;
   core_->get_dispatcher().submit_request(
       std::move(message), deadline,

@@ -52,6 +52,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   ClientCore& get_core() const { return *core_; }
   const std::shared_ptr<ClientCore>& get_shared_core() const { return core_; }
   bool is_snapshot() const { return is_snapshot_; }
+  // No commit follows the reads, so a node does not delay the first one for its backlog of commits.
+  void bypass_admission() { needs_admission_ = false; }
   bool is_run_attempt() const { return run_.has_value(); }
   // Null unless this is an attempt of `run` in a cached session.
   const std::shared_ptr<PipelineCall>& get_call() const { return call_; }
@@ -190,6 +192,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::shared_ptr<RunCall> run_call_;
   std::unique_ptr<Error> discard_error_;  // The caller was told this failure, so reads and commits repeat it.
   bool is_snapshot_ = false;
+  bool needs_admission_ = true;
   bool needs_confirmation_;        // The first read must wait for a leader to confirm the newest version.
   Version confirmed_version_ = 0;  // That version.
   std::atomic<std::uint32_t> caller_read_count_ = 0;

@@ -119,5 +119,35 @@ TEST_F(ColdLeaderTest, BacklogOfCommitsWaitsOutsideLog) {
   for (Future<Version>& commit : commits) require_value(wait_for(std::move(commit)));
 }
 
+TEST_F(ColdLeaderTest, NewsOfLeaseEndOvertakesDelayedTransactions) {
+  ClusterOptions options = get_default_options();
+  options.node.leader.total_credit_count = 64;
+  start_cluster(options, /*has_workload=*/false);
+  Machine& node = get_follower();
+  const Engine& engine = start_engine(node);
+  const Engine& revoked = start_engine(get_leader());
+  const Stream<LeaseRecord> changes = engine.database.watch_leases();
+  ASSERT_EQ(read_elements(changes).size(), 2U);
+  intercept_frames(FrameAction::postpone, [&](const SimulatedFrame& frame) {
+    return frame.source_address == node.address && frame.get_type() == proto::Message::kCommitRequest &&
+           !frame.decode_message().commit_request().reads().empty();
+  });
+  std::vector<Future<void>> runs;
+  std::generate_n(std::back_inserter(runs), 200, [&] {
+    return engine.database.run([key = std::to_string(runs.size())](Transaction& transaction) -> Future<void> {
+      if (const auto value = co_await transaction.get(key); !value) co_return std::unexpected(value.error());
+      co_return transaction.set(key, "");
+    });
+  });
+  run_for(200ms);
+  ASSERT_GT(get_node_status(node).counters().at("delayed_transactions"), 0U);
+
+  require_value(wait_for(revoked.lease.close()));
+
+  EXPECT_EQ(read_elements(changes).size(), 1U);
+  release_frames();
+  for (Future<void>& run : runs) require_value(wait_for(std::move(run)));
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation
