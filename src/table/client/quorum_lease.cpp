@@ -1,6 +1,7 @@
 #include "table/client/quorum_lease.h"
 
 #include "common/logging.h"
+#include "protocol/lease_extension.h"
 #include "protocol/log_quorum.h"
 
 namespace tillerkv {
@@ -105,7 +106,10 @@ void QuorumLease::update_probe() {
 std::uint64_t QuorumLease::acquire_lease(Holder& holder, bool is_successor) {
   CHECK(placement_ && !election_ && !log_);
   holder_ = &holder;
-  election_ = std::make_unique<Election>(loop_, discovery_, process_, options_, is_successor,
+  const std::uint64_t commit_index = discovery_.get_commit_point().index;
+  if (std::exchange(election_commit_index_, commit_index) != commit_index) reply_timeout_ = {};
+  reply_timeout_ = std::max(reply_timeout_, options_.lease_duration + discovery_.get_lease_extension());
+  election_ = std::make_unique<Election>(loop_, discovery_, process_, options_, is_successor, reply_timeout_,
                                          std::bind_front(&QuorumLease::handle_election_result, this));
   reader_.start_tail_fetch(/*should_prefetch=*/election_->get_epoch() != 0);
   return election_->get_epoch();
@@ -114,6 +118,7 @@ std::uint64_t QuorumLease::acquire_lease(Holder& holder, bool is_successor) {
 void QuorumLease::handle_election_result(const Result<ElectionResult>& result) {
   if (!result) {
     LOG_DEBUG("election failed: {}", result.error().message);
+    if (election_->has_timed_out()) reply_timeout_ = std::min(2 * reply_timeout_, kMaxExtendedLeaseDuration);
     return fail_lease(result.error().message);
   }
   election_.reset();

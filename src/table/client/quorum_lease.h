@@ -59,6 +59,9 @@ class QuorumLease : public Lease {
   ShardAgeTracker shard_ages_;
   std::string failure_reason_;
   std::uint64_t wrong_suspicion_count_ = 0;
+  // Doubles with each election that has timed out, until some leader commits.
+  Duration reply_timeout_ = options_.lease_duration;
+  std::uint64_t election_commit_index_ = 0;  // At the start of the last election.
   std::optional<LatencyProbe> probe_;
   Holder* holder_ = nullptr;
   // At most one of these two exists.

@@ -352,6 +352,15 @@ std::uint64_t ReplicaDiscovery::get_highest_base_index() const {
   return index;
 }
 
+Duration ReplicaDiscovery::get_lease_extension() const {
+  Duration extension{};
+  for (const auto& [address, replica] : replicas_) {
+    if (!replica.has_notice || !replica.notice.is_member()) continue;
+    extension = std::max<Duration>(extension, std::chrono::milliseconds(replica.notice.lease_extension_ms()));
+  }
+  return extension;
+}
+
 std::uint64_t ReplicaDiscovery::get_highest_trim_index() const {
   std::uint64_t index = get_highest_base_index();
   for (const auto& [address, replica] : replicas_) {

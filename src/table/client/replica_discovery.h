@@ -62,6 +62,8 @@ class ReplicaDiscovery {
   std::uint64_t get_highest_trim_index() const;
   // Of the connected log members; 0 if there is none.
   std::uint64_t get_lowest_retention_bytes() const;
+  // The longest LeaseExtension of a connected log member.
+  Duration get_lease_extension() const;
   // The table servers, in the topology or not, that are connected to some log replica. Sorted by name.
   std::vector<proto::Server> get_present_servers() const;
   // The connected table servers that do not count: another process has the name, or another disk is bound to it.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/test_hooks.h"
+
 namespace tillerkv {
 namespace {
 
@@ -34,6 +36,7 @@ LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, const Log
                      }}) {}
 
 void LeaseState::start_epoch() {
+  if (channel_id_ != 0 && !is_released_ && is_vacant()) deposed_expiries_[channel_id_] = expiry_;
   is_released_ = false;
   detector_.stop_monitoring();
   handlers_.handle_change();
@@ -42,12 +45,31 @@ void LeaseState::start_epoch() {
 void LeaseState::renew_lease(ChannelId channel_id, Duration silence) {
   const Instant now = loop_.get_time();
   const bool was_vacant = is_vacant();
+  // An overdue check shows that this process did not run.
+  const bool was_paused = check_timer_->is_pending() && now - check_time_ > duration_ / kChecksPerLease;
+  deposed_expiries_.erase(channel_id);
+  if (channel_id == channel_id_ && !is_released_ && !was_paused && silence < duration_) detect_lapse(expiry_, now);
   channel_id_ = channel_id;
   silence_ = silence;
   received_bytes_ = count_received_bytes();
   extend_lease(now);
   if (was_vacant != is_vacant()) handlers_.handle_change();
   if (!check_timer_->is_pending()) schedule_check(now);
+}
+
+void LeaseState::handle_fenced_request(ChannelId channel_id, Duration silence) {
+  // A holder that hears no quorum has been replaced rightly.
+  if (silence >= duration_) return;
+  if (const auto deposed = deposed_expiries_.extract(channel_id)) detect_lapse(deposed.mapped(), loop_.get_time());
+}
+
+void LeaseState::detect_lapse(Instant expiry, Instant now) {
+  if (now < expiry) return;
+  const Duration old_extension = get_extension();
+  extension_.record_lapse(now - expiry + duration_, duration_, now);
+  if (get_extension() == old_extension) return;
+  count_probe("lease_extended");
+  handlers_.handle_change();
 }
 
 void LeaseState::set_idle(bool is_idle) {
@@ -82,6 +104,7 @@ void LeaseState::set_standbys(const google::protobuf::RepeatedPtrField<std::stri
 }
 
 void LeaseState::handle_channel_close(ChannelId channel_id) {
+  deposed_expiries_.erase(channel_id);
   if (channel_id != channel_id_) return;
   channel_id_ = 0;
   detector_.stop_monitoring();
@@ -91,7 +114,8 @@ void LeaseState::handle_channel_close(ChannelId channel_id) {
 void LeaseState::extend_lease(Instant now) {
   renewal_time_ = now;
   expiry_ = std::max(expiry_, now - silence_ + duration_);
-  is_expired_ = is_expired_ && now >= expiry_;
+  is_extended_ = get_extension() > Duration::zero();
+  is_expired_ = is_expired_ && now >= expiry_ + get_extension();
 }
 
 std::uint64_t LeaseState::count_received_bytes() const {
@@ -100,7 +124,7 @@ std::uint64_t LeaseState::count_received_bytes() const {
 }
 
 void LeaseState::schedule_check(Instant now) {
-  check_time_ = std::clamp(expiry_, now, now + duration_ / kChecksPerLease);
+  check_time_ = std::clamp(expiry_ + get_extension(), now, now + duration_ / kChecksPerLease);
   check_timer_->start(check_time_ - now);
 }
 
@@ -119,7 +143,7 @@ void LeaseState::check_expiry() {
   // A check that is late shows that this process did not run, and so could not receive. That time does not count.
   const Duration delay = now - std::max(check_time_, renewal_time_);
   if (delay > duration_ / kChecksPerLease) expiry_ += delay;
-  is_expired_ = now >= expiry_;
+  is_expired_ = now >= expiry_ + get_extension();
   is_expired_ ? handlers_.handle_change() : schedule_check(now);
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "protocol/channel_server.h"
+#include "protocol/lease_extension.h"
 #include "runtime/failure_detector.h"
 #include "table/log/log_options.h"
 
@@ -28,7 +30,10 @@ class LeaseState {
 
   LeaseState(EventLoop& loop, const ChannelServer& channels, const LogOptions& options, Handlers handlers);
 
-  bool is_vacant() const { return is_released_ || channel_id_ == 0 || is_expired_ || detector_.is_suspected(); }
+  bool is_vacant() const {
+    return is_released_ || channel_id_ == 0 || is_expired_ || (detector_.is_suspected() && !is_extended_);
+  }
+  Duration get_extension() const { return extension_.get_duration(loop_.get_time()); }
   // The channel on which the holder last renewed; 0 if it has closed.
   ChannelId get_channel_id() const { return channel_id_; }
   const std::vector<std::string>& get_standbys() const { return standbys_; }
@@ -39,6 +44,8 @@ class LeaseState {
   void set_holder_delay(Duration delay) { holder_delay_ = delay; }
   // `silence` is for how long the holder has received no reply from a quorum.
   void renew_lease(ChannelId channel_id, Duration silence = {});
+  // Call instead of renew_lease for a request of an earlier epoch.
+  void handle_fenced_request(ChannelId channel_id, Duration silence = {});
   // Call after renew_lease, for a message that the holder sends only while it hears from the replicas.
   void record_progress() { detector_.record_arrival(); }
   // Call after renew_lease, for a heartbeat.
@@ -50,6 +57,8 @@ class LeaseState {
   void handle_channel_close(ChannelId channel_id);
 
  private:
+  // Call when a holder whose lease lasted until `expiry` proves to be alive.
+  void detect_lapse(Instant expiry, Instant now);
   void extend_lease(Instant now);
   std::uint64_t count_received_bytes() const;
   void schedule_check(Instant now);
@@ -63,12 +72,15 @@ class LeaseState {
   Duration duration_;
   Duration holder_delay_{};  // The scheduling delay of the holder's machine.
   Handlers handlers_;
-  Instant expiry_;
+  LeaseExtension extension_;
+  std::map<ChannelId, Instant> deposed_expiries_;  // Of the holders that were replaced while they were silent.
+  Instant expiry_;                                 // Without the extension.
   Instant renewal_time_;
   Instant check_time_;
   Duration silence_{};
   bool is_expired_ = true;
   bool is_released_ = false;
+  bool is_extended_ = false;  // At the last renewal.
   ChannelId channel_id_ = 0;
   std::uint64_t received_bytes_ = 0;  // On that channel, at the last renewal or detected transfer.
   std::vector<std::string> standbys_;

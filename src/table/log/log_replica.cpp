@@ -183,7 +183,7 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
       return handle_grant(id, request);
     case proto::VoteRequest::RECHECK: {
       const bool is_granted = is_granted_to(request.epoch(), request.holder());
-      if (is_granted) renew_grant(id, request);
+      is_granted ? renew_grant(id, request) : lease_.handle_fenced_request(id);
       return send_status(id, request.request_id(), is_granted, false);
     }
     default:
@@ -243,6 +243,7 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   const std::uint64_t epoch = request.epoch();
   if (epoch < state_.promised_epoch()) {
     count_probe("append_fenced");
+    lease_.handle_fenced_request(id, std::chrono::milliseconds(request.silence_ms()));
     if (is_safeguard_enabled("fence")) {
       channels_.send_message(id, create_append_reply(epoch));
       return {};
@@ -749,6 +750,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
   notice.set_is_vacant(lease_.is_vacant());
+  notice.set_lease_extension_ms(to_milliseconds(lease_.get_extension()));
   notice.set_can_vote(is_verified_ && !is_trusted() && disk_.can_write() && !is_stopped());
   notice.set_has_disk_error(disk_.get_error().has_value());
   notice.set_failed_epoch_count(failed_epoch_count_);

@@ -45,10 +45,9 @@ TEST_F(StarvedLeaderTest, LargeCommitSucceedsWithLongLease) {
   EXPECT_TRUE(commit_large_value(options));
 }
 
-// Expected to fail: the lease does not grow, so every leader is replaced before it has replicated the commit.
-TEST_F(StarvedLeaderTest, ExpectedFailureLargeCommitSucceedsWithDefaultLease) {
+TEST_F(StarvedLeaderTest, LargeCommitSucceedsWithDefaultLease) {
   const bool is_committed = commit_large_value(get_default_options());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+  EXPECT_TRUE(is_committed);
 }
 
 // Expected to fail: a node measures its scheduling delay on an idle thread. SuccessorTest has the passing case, in

@@ -75,15 +75,16 @@ bool has_member_with_lost_state(const auto& statuses) {
 }  // namespace
 
 Election::Election(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder holder, const StoreOptions& options,
-                   bool is_successor, Callback handle_done)
+                   bool is_successor, Duration reply_timeout, Callback handle_done)
     : loop_(loop),
       discovery_(discovery),
       holder_(std::move(holder)),
       options_(options),
       lease_duration_(options.lease_duration),
+      reply_timeout_(reply_timeout),
       handle_done_(std::move(handle_done)),
       first_request_id_(loop.draw_random() >> 1),
-      deadline_(loop.get_time() + lease_duration_),
+      deadline_(loop.get_time() + reply_timeout),
       timer_(loop.create_timer([this] { handle_tick(); })) {
   timer_->start(lease_duration_ / kRenewalsPerLease);
   if (is_successor && adopt_notices()) {
@@ -309,7 +310,8 @@ void Election::handle_grant(const std::string& name) {
   // A voter that restarts from an old disk loses its grant. If it still holds the grant after all grants were
   // made, then the whole quorum was fenced at one instant.
   phase_ = Request::RECHECK;
-  deadline_ = loop_.get_time() + lease_duration_;
+  recheck_time_ = loop_.get_time();
+  deadline_ = recheck_time_ + reply_timeout_;
   for (const auto& [voter, status] : result_->voters) {
     unchecked_names_.push_back(voter);
     send_request(voter, Request::RECHECK);
@@ -322,6 +324,7 @@ void Election::handle_recheck(const std::string& name, const proto::LogStatus& s
     return finish_election(make_error(ErrorCode::no_leader, "{} no longer holds epoch {}", name, epoch_));
   }
   std::erase(unchecked_names_, name);
+  result_->round_trip = loop_.get_time() - recheck_time_;
   if (unchecked_names_.empty()) finish_election(std::move(result_));
 }
 
@@ -342,10 +345,26 @@ void Election::handle_link_reset(const std::string& name) {
 }
 
 void Election::shorten_deadline() {
-  const Duration timeout = lease_duration_ / kContestedTimeoutDivisor;
+  const Duration timeout = reply_timeout_ / kContestedTimeoutDivisor;
   if (deadline_ <= loop_.get_time() + timeout) return;
   deadline_ = loop_.get_time() + timeout;
   timer_->start(timeout);
+}
+
+bool Election::are_replies_missing() const {
+  if (phase_ != Request::PRE_VOTE) return phase_ == Request::RECHECK;
+  const TopologyPtr& topology = discovery_.get_topology();
+  if (!topology) return false;
+  std::vector<std::string_view> possible_names;
+  std::vector<std::string_view> granting_names;
+  for (const std::string& name : topology->log_members()) {
+    const auto pre_vote = pre_votes_.find(name);
+    const bool is_granted = pre_vote != pre_votes_.end() && pre_vote->second.is_granted();
+    if (is_granted) granting_names.push_back(name);
+    if (is_granted || (pre_vote == pre_votes_.end() && discovery_.find_replica(name))) possible_names.push_back(name);
+  }
+  const LogQuorum quorum(*topology);
+  return quorum.is_reached_by(possible_names) && !quorum.is_reached_by(granting_names);
 }
 
 void Election::handle_tick() {
@@ -354,6 +373,7 @@ void Election::handle_tick() {
     const auto votes = count_votes(phase_ == Request::PRE_VOTE ? pre_votes_ : grants_);
     result_ = votes ? make_error(ErrorCode::no_leader, "a voter did not answer the recheck") : votes;
     is_finished_ = true;
+    has_timed_out_ = are_replies_missing();
     // The logs that named the newer members may be the lost ones.
     if (!votes && phase_ == Request::PRE_VOTE && has_member_with_lost_state(pre_votes_)) {
       count_probe("election_searched_for_members");
@@ -386,7 +406,8 @@ void Election::send_request(const std::string& name, Phase phase) {
   request.set_request_id(first_request_id_ + phase);
   request.set_phase(phase);
   request.set_epoch(epoch_);
-  request.set_lease_ms(to_milliseconds(lease_duration_));
+  // The replica adds its own extension.
+  request.set_lease_ms(to_milliseconds(std::max(lease_duration_, reply_timeout_ - discovery_.get_lease_extension())));
   if (phase == Request::GRANT) {
     request.set_observed_epoch(pre_votes_.at(name).promised_epoch());
     request.mutable_bindings()->Assign(bindings_.begin(), bindings_.end());

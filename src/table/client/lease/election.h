@@ -22,21 +22,25 @@ struct ElectionResult {
   std::vector<std::string> bound_names;
   // For each step that waits for disks. It doubles with each epoch that committed nothing.
   Duration disk_timeout{};
+  Duration round_trip{};  // Of the recheck.
 };
 
 // One attempt to win an epoch: pre-vote, grant, recheck. Calls `handle_done` once, from a timer; it may destroy this.
 // With `is_successor`, a quorum's notices that the lease is vacant replace the pre-vote.
+// The pre-vote and the recheck may each take `reply_timeout`, which is at least the lease duration.
 class Election {
  public:
   using Callback = std::function<void(Result<ElectionResult>)>;
 
   Election(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder holder, const StoreOptions& options,
-           bool is_successor, Callback handle_done);
+           bool is_successor, Duration reply_timeout, Callback handle_done);
 
   void handle_status(const std::string& name, proto::LogStatus& status);
   void handle_link_reset(const std::string& name);
   // 0 until a grant has been requested.
   std::uint64_t get_epoch() const { return epoch_; }
+  // Whether the reply timeout has ended it, although a majority of the log members was connected.
+  bool has_timed_out() const { return has_timed_out_; }
   // Null until a quorum has granted the epoch. The result stands only once the recheck has passed.
   const ElectionResult* find_granted_result() const {
     return phase_ == proto::VoteRequest::RECHECK && result_ ? &*result_ : nullptr;
@@ -58,6 +62,7 @@ class Election {
   bool end_pre_vote();
   void handle_grant(const std::string& name);
   void handle_recheck(const std::string& name, const proto::LogStatus& status);
+  bool are_replies_missing() const;
   void handle_tick();
   void request_grants();
   void send_request(const std::string& name, Phase phase);
@@ -69,6 +74,7 @@ class Election {
   proto::Holder holder_;
   const StoreOptions& options_;
   Duration lease_duration_;
+  Duration reply_timeout_;
   Callback handle_done_;
   std::uint64_t first_request_id_;  // Each phase uses first_request_id_ + its number.
   Phase phase_ = proto::VoteRequest::PRE_VOTE;
@@ -82,6 +88,8 @@ class Election {
   bool is_recovery_expected_ = false;  // The pre-vote has found no verified quorum, and has chosen epoch_ accordingly.
   bool has_uncounted_pre_vote_ = false;
   bool is_finished_ = false;
+  bool has_timed_out_ = false;
+  Instant recheck_time_;
   Duration disk_timeout_{};
   Instant deadline_;
   std::unique_ptr<Timer> timer_;

@@ -7,14 +7,21 @@ namespace {
 
 constexpr int kHeartbeatsPerLease = 8;
 // Replicas that run let the lease expire after one duration. If they were all paused, no other node can win either.
-constexpr std::uint64_t kMaxTicksWithoutQuorum = 2 * std::uint64_t{kHeartbeatsPerLease};
+constexpr int kMaxTimeoutsWithoutQuorum = 2;
 constexpr Duration kIdleDelay = 10s;
 
 }  // namespace
 
 Duration LeaseRenewer::get_tick_interval() const { return options_.lease_duration / kHeartbeatsPerLease; }
 
-bool LeaseRenewer::count_tick() { return ++tick_count_ - contact_tick_ <= kMaxTicksWithoutQuorum; }
+Duration LeaseRenewer::get_reply_timeout() const {
+  return std::max(options_.lease_duration + discovery_.get_lease_extension(), 2 * election_round_trip_);
+}
+
+bool LeaseRenewer::count_tick() {
+  const auto silent_tick_count = static_cast<std::int64_t>(++tick_count_ - contact_tick_);
+  return silent_tick_count * get_tick_interval() <= kMaxTimeoutsWithoutQuorum * get_reply_timeout();
+}
 
 bool LeaseRenewer::has_run_for_lease_duration() const { return tick_count_ >= kHeartbeatsPerLease; }
 

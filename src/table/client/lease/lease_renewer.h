@@ -12,13 +12,14 @@ namespace tillerkv {
 class LeaseRenewer {
  public:
   LeaseRenewer(EventLoop& loop, const ReplicaDiscovery& discovery, const StoreOptions& options, const EpochLog& log,
-               const LogMembership& membership, proto::Holder holder)
+               const LogMembership& membership, proto::Holder holder, Duration election_round_trip)
       : loop_(loop),
         discovery_(discovery),
         options_(options),
         log_(log),
         membership_(membership),
-        holder_(std::move(holder)) {}
+        holder_(std::move(holder)),
+        election_round_trip_(election_round_trip) {}
 
   void set_standbys(std::vector<std::string> addresses) { standbys_ = std::move(addresses); }
   // The replicas at these addresses connect to each other.
@@ -37,6 +38,8 @@ class LeaseRenewer {
   std::uint64_t get_confirmed_round() const { return confirmed_round_; }
 
   Duration get_tick_interval() const;
+  // For how long a reply may take: the lease duration, unless the links to the replicas have proved to be slower.
+  Duration get_reply_timeout() const;
   // Counts one tick. Returns false if no quorum has replied for so long that the writer must give up.
   bool count_tick();
   // Call it once per tick.
@@ -59,6 +62,7 @@ class LeaseRenewer {
   const EpochLog& log_;
   const LogMembership& membership_;
   proto::Holder holder_;
+  Duration election_round_trip_;
   std::vector<std::string> standbys_;
   std::vector<std::string> relay_addresses_;
   Duration scheduling_delay_{};

@@ -15,7 +15,7 @@ LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder
       handlers_(std::move(handlers)),
       log_(election.epoch, election.voters.at(election.adopted_name), adopted_tail, options.retained_log_bytes),
       membership_(loop, discovery, options, log_, election),
-      renewer_(loop, discovery, options, log_, membership_, std::move(holder)),
+      renewer_(loop, discovery, options, log_, membership_, std::move(holder), election.round_trip),
       pacer_(loop, options, log_, membership_),
       replicator_(loop, discovery, options, log_, membership_, renewer_, pacer_, fetch_id_base_,
                   [this] { schedule_flush(); }),
@@ -168,7 +168,7 @@ bool LogWriter::is_epoch_start_overdue() const {
   for (const auto& [name, progress] : membership_.get_replicas()) {
     if (has_source) progress_time = std::max(progress_time, progress.transfer_time);
   }
-  return loop_.get_time() - progress_time > (has_source ? disk_timeout_ : options_.lease_duration);
+  return loop_.get_time() - progress_time > (has_source ? disk_timeout_ : renewer_.get_reply_timeout());
 }
 
 void LogWriter::handle_tick() {
