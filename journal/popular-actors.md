@@ -34,3 +34,13 @@ Only turns of about 200 ms would hold that load, and they would delay the actor 
 
 At aa33399e, on an idle 32-core VM, an asyncio actor made 1,000 calls/s, a tenth of which read a row that another process added to 1,000 times a second.
 In three runs of 10 s, the actor's p99 was 4 ms each time, and the other writer's 4.5, 4.4 and 4.2 ms. The goal is 50 ms.
+
+## Why the last cell cannot meet both limits
+
+**A second attempt failed.** Runs that had waited in a hot-key queue reserved at their first conflict. The last cell became 87 / 835 instead of 31 / 1,235, and after 8 s of load 168 / 3,205 instead of 31 / 4,858.
+The actor lost its limit, and the others still fell behind. By those delays, the others complete about 25 of their 40 updates a second in both the short and the long run, so their throughput does not collapse.
+
+The load is at the capacity of the row, by this estimate. A foreign update occupies it for five round trips, or 12.5 ms: the previous write's log and reply, a read, and its own request.
+The actor needs three round trips, or 7.5 ms, to learn of that write and to commit, and as long for each further 16 calls of its pipeline. In 50 ms, two foreign updates and 50 calls arrive,
+which take at least 25 + 22.5 ms if they form one turn each and no attempt conflicts. Such turns alone make the unluckiest call wait about 50 ms. Any reservation starts with a conflict, which costs another 7.5 to 12.5 ms.
+Meeting both limits needs a cheaper foreign update, such as `add` or a message to the actor, which the first three rows show.

@@ -50,4 +50,4 @@ Reserved keys and scans share one `RangeIndex`, and expiry uses an ordered set, 
 
 If a function outlasts the other writers' timeouts, one side must fail, and it is the function. A caller's own retry loop has no age.
 A conflict reserves the first 1,024 reads and the conflicting range. Beyond 2,048 held commits, 8 MiB of them, or 32 MiB of reserved
-keys, commits pass and no reservation is granted.
+keys, commits pass and no reservation is granted. [Most of these limits were later removed](bugs/limits-of-reservations-starve-runs.md).

@@ -18,3 +18,9 @@ That change stays, because without it the other commits fail with `unknown_outco
 - **Rejected attempt:** Every reservation held commits until its end, as a short one does. The slow function then committed in both cases, but other calls failed,
   also in `LongReservationFailsNoCallWithShortTimeout`. The leader cannot tell this from [a short timeout](reservation-outlasts-writer-timeout.md).
 - **Test:** `SlowRunAgainstWritersNearTheirTimeout`, an expected failure.
+
+### No rule satisfies both sides
+
+In that test, each of 400 callers always has a call in progress that reads the key, waits 5 ms and writes it, with a timeout of 3 s. Their commits are at least 5 ms apart (P2).
+If the slow function commits, none of theirs does for 1.2 s. The last of the 400 calls that are waiting when that interval begins then commits over 1.2 + 399 x 0.005 = 3.195 s later, which is after its timeout.
+So either the slow function or a writer fails, and the manual promises that a delayed writer is released before its timeout.

@@ -18,3 +18,5 @@ of 40 slow, and made the saved commit point older, so it was not kept. A fix nee
 
 Appending each outage record together with the next batch was considered, and not built. It would help only a client that never pauses: any
 other commit still arrives during a sync or a save of the commit point.
+
+This breaks no promise: no document bounds a commit by one sync, and every commit succeeds. Concurrent state writes were not attempted, because the detection of old disk copies depends on their order with the appends.

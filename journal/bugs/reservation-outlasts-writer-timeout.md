@@ -15,3 +15,10 @@
 
 **Present tests.** 263d1d42 [orders contended runs by age](../wound-wait.md). `HotKeyLoadTest.LongReservationFailsNoCallWithShortTimeout`,
 `ExpectedFailureFunctionSlowerThanTimeoutOfWritersCommits`.
+
+## No rule satisfies both sides
+
+In that test, the slow function reads the key, waits 1.2 s, and writes it. It commits only if no other write to the key commits in between (P2).
+Each fast client starts a call at most 50 ms after its previous one has ended, and that call must commit within 1 s. So every interval of over 1.05 s contains a commit of that client, or the failure of one of its calls.
+The fast call cannot be ordered before the slow one instead, because both read and write the key, and it cannot be acknowledged before it is decided. One of the two must therefore fail.
+The slow one does, since it ends with a known outcome and fails only one call.

@@ -7,3 +7,6 @@
   whether another attempt follows. Beside clients that gave up after one conflict, one every 0.4 s, two fast clients committed 1,298 times in 10 simulated seconds instead of 4,396.
   The documents promise reservations for `run` alone.
 - **Test:** `RetryLoopWithoutRunCommitsAgainstFastClients`, an expected failure.
+
+This breaks no promise: each attempt is rejected rightly, and the manual prescribes `run` for contended keys. A reservation is right only if another attempt follows,
+and a caller that retries sends the same requests as one that gives up, until after the moment at which the leader must decide.

@@ -8,3 +8,5 @@
   The leader also has only as many bytes in flight as the log has committed in the last 200 ms, or in its own latency if that is longer, plus 256 KiB.
 - **Test:** `TakeoverIsPromptWhileCommitsSaturateLeader`, `OverdueOpeningsGetHalfOfDecisionsOrBytes` and `BacklogOfCommitsWaitsOutsideLog`. Without the limit, the listing in the last took 3.9 s.
 - **Cost:** During a takeover on a saturated cluster, commits keep half of the capacity instead of four fifths. After an idle period, a burst above 256 KiB needs one more round trip for each doubling. Neither was measured.
+
+[The news of the lease's end](watches-wait-for-commit-backlog.md) waited for the backlog too.

@@ -12,6 +12,7 @@ constexpr std::uint32_t kRejectionsBeforeReservation = 2;
 // A reservation allows the next attempt to take twice as long as the last, but at most this much longer.
 constexpr Duration kMaxAttemptGrowth = 400ms;
 constexpr Duration kMaxRunAge = 1h;
+constexpr Duration kMaxEncodedTimeout = 24h;
 constexpr Duration kReleaseTimeout = 400ms;
 
 }  // namespace
@@ -31,7 +32,7 @@ void RunProgress::plan_reservation(EventLoop& loop) {
 }
 
 void encode_call_timeout(proto::CommitRequest& request, Duration timeout) {
-  if (timeout < kMaxCommitHold) request.set_call_timeout_ms(to_milliseconds(std::max<Duration>(timeout, 1ms)));
+  request.set_call_timeout_ms(to_milliseconds(std::clamp<Duration>(timeout, 1ms, kMaxEncodedTimeout)));
 }
 
 void RunProgress::encode_reservation(proto::CommitRequest& request, Instant now) const {

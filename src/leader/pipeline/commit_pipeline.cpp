@@ -117,13 +117,7 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   if (waiting_count_ >= std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
       waiting_bytes_ >= std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes)) {
     count_probe("leader_queue_full");
-    proto::CommitReply reply;
-    encode_error(
-        format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_, waiting_bytes_),
-        *reply.mutable_error());
-    reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
-    HeldReply held{pending.origin, make_pending_reply(pending.request, reply)};
-    return release_reply(held);
+    return refuse_request(pending, kOverloadRetryDelay);
   }
   if (is_latency_sample(request_count_)) pending.arrival_time = loop_.get_time();
   ++waiting_count_;
@@ -131,6 +125,16 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   if (is_validation) return read_checks_.hold_request(std::move(pending));
   if (!activations_.try_hold_request(pending)) queue_.push_back(std::move(pending));
   schedule_batch();
+}
+
+void CommitPipeline::refuse_request(const PendingRequest& pending, Duration retry_delay) {
+  proto::CommitReply reply;
+  encode_error(
+      format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_, waiting_bytes_),
+      *reply.mutable_error());
+  reply.mutable_error()->set_retry_delay_ms(to_milliseconds(retry_delay));
+  HeldReply held{pending.origin, make_pending_reply(pending.request, reply)};
+  release_reply(held);
 }
 
 void CommitPipeline::release_checked_requests(std::vector<PendingRequest>& requests) {
@@ -354,6 +358,11 @@ void CommitPipeline::update_reservations(const PendingRequest& pending, proto::C
 }
 
 void CommitPipeline::expire_reservations() {
+  for (const auto& [pending, retry_delay] : reservations_.take_refusals()) {
+    --waiting_count_;
+    waiting_bytes_ -= pending.count_bytes();
+    refuse_request(pending, std::max(retry_delay, kOverloadRetryDelay));
+  }
   const Instant now = loop_.get_time();
   if (const auto expiry_time = reservations_.expire_reservations(now)) reservation_timer_->start(*expiry_time - now);
   if (!queue_.empty()) schedule_batch();

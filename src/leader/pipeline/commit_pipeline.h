@@ -82,6 +82,7 @@ class CommitPipeline {
   bool try_hold_request(PendingRequest& pending);
   void execute_import_step(const RequestView& request, proto::CommitReply& reply);
   void execute_admin(const RequestView& request, proto::CommitReply& reply);
+  void refuse_request(const PendingRequest& pending, Duration retry_delay);
   void validate_reads(const PendingRequest& pending);
   void release_checked_requests(std::vector<PendingRequest>& requests);
   void update_reservations(const PendingRequest& pending, proto::CommitReply& reply);

@@ -80,6 +80,7 @@ struct PendingRequest {
   Instant decision_deadline{};              // Set with it. When the call times out, if it has call_timeout_ms.
   Instant run_start_time{};                 // Set with it.
   bool has_bypassed_reservation = false;
+  bool has_met_long_reservation = false;
   bool is_storage_shared = false;
 
   std::size_t count_bytes() const {

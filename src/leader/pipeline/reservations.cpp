@@ -19,6 +19,10 @@ constexpr std::size_t kMaxExaminedScanCount = 256;
 // A held commit is released this long before its call times out, which allows a resend and another attempt. One with a
 // shorter timeout is released before its node gives up, at half of that timeout.
 constexpr Duration kMaxReleaseMargin = 150ms;
+// A client may wait 400 ms before it resends a refused commit.
+constexpr Duration kMinRefusedTimeout = 1s;
+// A request has one ascending run of reads for each of its groups, and one after them.
+constexpr std::size_t kMaxAscendingRunCount = 512;
 // A shorter reservation delays nobody enough to need a cooldown.
 constexpr Duration kMinCooledDuration = 20ms;
 // A cooldown holds every request for this much more than kReservationMargin.
@@ -55,6 +59,10 @@ Duration compute_max_hold(const RequestView& request) {
   return std::min(Reservations::kMaxDuration, timeout - std::min(timeout * 5 / 8, kMaxReleaseMargin));
 }
 
+bool can_resend_request(const PendingRequest& pending, Instant now) {
+  return pending.decision_deadline >= now + kMinRefusedTimeout;
+}
+
 void initialize_times(PendingRequest& pending, Instant now) {
   if (pending.hold_deadline != Instant()) return;
   pending.hold_deadline = now + compute_max_hold(pending.request);
@@ -81,10 +89,22 @@ bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
   const bool is_first_hold = pending.hold_deadline == Instant();
   initialize_times(pending, now);
   if (is_first_hold) pending.hold_deadline = std::min(pending.hold_deadline, now + kMaxSuccessorHoldDuration);
-  if (!has_capacity(pending)) pending.hold_deadline = now;
+  const bool is_refused = !has_capacity(pending) && can_resend_request(pending, now);
+  if (!has_capacity(pending) && !is_refused) pending.hold_deadline = now;
   for (PendingRequest& held : reservation.held_requests) {
     if (held.request.client_id != pending.request.client_id) continue;
+    if (is_first_hold && held.has_met_long_reservation && held.request.sequence == pending.request.sequence &&
+        has_capacity(pending)) {
+      // It is a copy, which its client has sent after kMaxCommitHold.
+      pending.hold_deadline = held.hold_deadline;
+    }
     held.hold_deadline = std::min(held.hold_deadline, pending.hold_deadline);
+  }
+  reservation.release_time = std::min(reservation.release_time, pending.hold_deadline);
+  if (is_refused) {
+    update_timer(reservation);
+    refuse_request(pending, reservation, now);
+    return true;
   }
   hold_request(pending, reservation);
   return true;
@@ -107,9 +127,18 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
       priority = std::min(priority, owner->second);
   }
   Reservation* blocker = find_blocker(competitors, request, priority);
-  if (!blocker || now >= pending.hold_deadline || !has_capacity(pending)) {
+  if (blocker && blocker->is_long && request.call_timeout_ms != 0 &&
+      !std::exchange(pending.has_met_long_reservation, true)) {
+    pending.hold_deadline =
+        std::max(pending.hold_deadline, std::min(blocker->expiry_time, pending.decision_deadline - kMaxReleaseMargin));
+  }
+  if (!blocker || now >= pending.hold_deadline || (!has_capacity(pending) && !can_resend_request(pending, now))) {
     pending.has_bypassed_reservation = true;
     return false;
+  }
+  if (!has_capacity(pending)) {
+    refuse_request(pending, *blocker, now);
+    return true;
   }
   count_probe("commit_held_by_reservation");
   if (is_session_commit(request)) held_sessions_.emplace(request.client_id, blocker);
@@ -137,6 +166,7 @@ const std::vector<Reservations::Reservation*>& Reservations::find_competitors(co
     index_.find_ranges(begin, end, matches_);
     for (const IndexedRange* match : matches_) {
       const auto& range = static_cast<const ReservedRange&>(*match);
+      if (range.reads && !range.reads->overlaps_range(begin, end)) continue;
       if (range.is_scan || !needs_scan) competitors_.push_back(range.reservation);
     }
   };
@@ -161,6 +191,13 @@ const std::vector<Reservations::Reservation*>& Reservations::find_competitors(co
 
 bool Reservations::has_capacity(const PendingRequest& pending) const {
   return held_count_ < kMaxHeldCount && held_bytes_ + pending.count_bytes() <= kMaxHeldBytes;
+}
+
+void Reservations::refuse_request(PendingRequest& pending, const Reservation& blocker, Instant now) {
+  count_probe("commit_refused_by_reservation");
+  // A reservation usually ends well before its expiry, and the client adds up to half of the delay.
+  const Duration retry_delay = std::min(blocker.expiry_time - now, pending.decision_deadline - now) / 4;
+  refusals_.push_back({std::move(pending), std::max(retry_delay, Duration::zero())});
 }
 
 void Reservations::hold_request(PendingRequest& pending, Reservation& reservation) {
@@ -236,29 +273,44 @@ bool Reservations::try_reserve_reads(const PendingRequest& pending, const proto:
   if (is_new && is_session_commit(request)) {
     owner_sessions_.emplace(reservation.owner_session = request.client_id, priority);
   }
-  reservation.expiry_time = now + std::min<Duration>(milliseconds(request.reservation_ms), kMaxDuration);
+  const Duration max_duration =
+      std::clamp<Duration>(milliseconds(request.call_timeout_ms), kMaxDuration, kMaxLongDuration);
+  reservation.expiry_time = now + std::min<Duration>(milliseconds(request.reservation_ms), max_duration);
+  reservation.is_long = reservation.expiry_time > now + kMaxDuration;
   update_timer(reservation);
   add_range(reservation, reservation.conflict_ranges, {conflict_range.begin(), conflict_range.end()});
   remove_ranges(reservation.read_ranges);
-  visit_read_ranges(truncate_operations(request.reads, /*has_types=*/false, kMaxReadCount), [&](const ReadRange& read) {
+  const std::string_view first_reads = truncate_operations(request.reads, /*has_types=*/false, kMaxReadCount);
+  visit_read_ranges(first_reads, [&](const ReadRange& read) {
     std::string end = read.end.empty() ? get_successor_key(read.begin) : std::string(read.end);
     add_range(reservation, reservation.read_ranges, {std::string(read.begin), std::move(end)});
   });
+  std::string_view other_reads = request.reads.substr(first_reads.size());
+  // Half of the memory remains for small reservations.
+  if (reserved_bytes_ + other_reads.size() > kMaxReservedBytes / 2) return true;
+  for (std::size_t count = 0; count < kMaxAscendingRunCount && !other_reads.empty(); ++count) {
+    auto reads = std::make_unique<const AscendingReads>(other_reads);
+    KeyRange bounds = reads->get_bounds();
+    add_range(reservation, reservation.read_ranges, std::move(bounds), std::move(reads));
+  }
   return true;
 }
 
-void Reservations::add_range(Reservation& reservation, std::list<ReservedRange>& ranges, KeyRange bounds) {
+void Reservations::add_range(Reservation& reservation, std::list<ReservedRange>& ranges, KeyRange bounds,
+                             std::unique_ptr<const AscendingReads> reads) {
   if (bounds.begin >= bounds.end) return;
   reserved_bytes_ += sizeof(ReservedRange) + bounds.begin.size() + bounds.end.size();
-  const bool is_scan = bounds.end != get_successor_key(bounds.begin);
+  if (reads) reserved_bytes_ += reads->count_bytes();
+  const bool is_scan = !reads && bounds.end != get_successor_key(bounds.begin);
   filter_.add_range({bounds.begin, bounds.end});
-  ranges.push_back({{std::move(bounds), ++range_count_}, &reservation, is_scan});
+  ranges.push_back({{std::move(bounds), ++range_count_}, &reservation, is_scan, std::move(reads)});
   index_.add_range(ranges.back());
 }
 
 void Reservations::remove_ranges(std::list<ReservedRange>& ranges) {
   for (const ReservedRange& range : ranges) {
     reserved_bytes_ -= sizeof(ReservedRange) + range.bounds.begin.size() + range.bounds.end.size();
+    if (range.reads) reserved_bytes_ -= range.reads->count_bytes();
     index_.remove_range(range);
     filter_.remove_range({range.bounds.begin, range.bounds.end});
   }

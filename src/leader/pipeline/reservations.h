@@ -5,12 +5,14 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "common/range_index.h"
+#include "leader/pipeline/ascending_reads.h"
 #include "leader/pipeline/overlap_filter.h"
 #include "leader/pipeline/pending_request.h"
 
@@ -28,6 +30,9 @@ class Reservations {
  public:
   // Of a reservation, and of the hold of one request. Below kMaxCommitHold.
   static constexpr Duration kMaxDuration = 8s;
+  // Of the reservation of a slower function, if its call_timeout_ms is known. No transaction can last longer.
+  // A request with call_timeout_ms waits beyond kMaxDuration for one such reservation.
+  static constexpr Duration kMaxLongDuration = 30s;
   // Of the hold of a commit that waits only for an earlier one of its session.
   static constexpr Duration kMaxSuccessorHoldDuration = 2s;
   // A session that has further calls waiting keeps its reservation for this long after the first commit.
@@ -35,12 +40,18 @@ class Reservations {
   // By age alone, a fast function would wait for all the slow ones before it. A reservation is therefore followed by a
   // cooldown of this fraction of its duration, in which only faster functions reserve its conflicting range.
   static constexpr int kCooldownDivisor = 4;
-  // An eighth of the default credits, so that held commits do not block unrelated ones. Further commits pass.
+  // An eighth of the default credits, so that held commits do not block unrelated ones. Further commits are
+  // refused, and so wait in their clients. They pass only if no time may remain for a resend.
   static constexpr std::size_t kMaxHeldCount = 2048;
   static constexpr std::size_t kMaxHeldBytes = std::size_t{8} << 20;
-  // Each conflict reserves the conflicting range and this many reads, which takes about 1 ms.
+  // This many reads of a conflict are indexed one by one, which takes about 1 ms. The others are AscendingReads.
   static constexpr std::size_t kMaxReadCount = 1024;
   static constexpr std::size_t kMaxReservedBytes = std::size_t{32} << 20;
+
+  struct Refusal {
+    PendingRequest pending;
+    Duration retry_delay;
+  };
 
   // Released requests are inserted at the front of `queue`.
   explicit Reservations(std::deque<PendingRequest>& queue) : queue_(queue) {}
@@ -52,6 +63,8 @@ class Reservations {
   // Call the first before anything else can delay the request.
   bool try_hold_successor(PendingRequest& pending, Instant now);
   bool try_hold_request(PendingRequest& pending, Instant now);
+  // Returns the requests that those have taken, but cannot hold. The caller answers them with `overloaded`.
+  std::vector<Refusal> take_refusals() { return std::exchange(refusals_, {}); }
   // Call after deciding a request that has a token or has bypassed a reservation. May set `is_reserved` in `reply`.
   void handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now);
   // Ends expired reservations and holds, and returns the time of the next expiry. Call after each change.
@@ -70,6 +83,7 @@ class Reservations {
   struct ReservedRange : IndexedRange {
     Reservation* reservation = nullptr;
     bool is_scan = false;
+    std::unique_ptr<const AscendingReads> reads{};  // If set, only these are reserved within the bounds.
   };
 
   struct Reservation {
@@ -85,6 +99,7 @@ class Reservations {
     std::vector<PendingRequest> held_requests;
     // Set in a cooldown, which has no owner. It holds the requests for reservations of at least this duration.
     std::optional<Duration> min_held_duration;
+    bool is_long = false;  // Its last grant exceeds kMaxDuration.
   };
 
   // Returns the reservations that `request` competes with, possibly repeated. They include its own.
@@ -94,9 +109,11 @@ class Reservations {
                             const Priority& priority) const;
   Priority get_priority(const PendingRequest& pending, Instant now) const;
   bool try_reserve_reads(const PendingRequest& pending, const proto::KeyRange& conflict_range, Instant now);
-  void add_range(Reservation& reservation, std::list<ReservedRange>& ranges, KeyRange bounds);
+  void add_range(Reservation& reservation, std::list<ReservedRange>& ranges, KeyRange bounds,
+                 std::unique_ptr<const AscendingReads> reads = nullptr);
   void remove_ranges(std::list<ReservedRange>& ranges);
   bool has_capacity(const PendingRequest& pending) const;
+  void refuse_request(PendingRequest& pending, const Reservation& blocker, Instant now);
   void hold_request(PendingRequest& pending, Reservation& reservation);
   void update_timer(Reservation& reservation);
   // Returns the held requests to the queue.
@@ -111,6 +128,7 @@ class Reservations {
   std::set<std::pair<std::string_view, Priority>> owner_sessions_;
   // The reservation that holds a session's commits, by client ID.
   absl::flat_hash_map<std::string, Reservation*, ClientIdHash, std::equal_to<>> held_sessions_;
+  std::vector<Refusal> refusals_;
   std::vector<IndexedRange*> matches_;
   std::vector<Reservation*> competitors_;
   Version next_version_ = 0;

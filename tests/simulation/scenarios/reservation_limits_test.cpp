@@ -1,6 +1,4 @@
 // Reservations that hold many or large commits, and many reservations at once.
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -97,24 +95,29 @@ TEST_F(ReservationLimitsTest, RunCommitsAgainstLargeWrites) {
   EXPECT_EQ(starved_count, 0);
 }
 
-// Expected to fail: commits beyond Reservations::kMaxHeldCount pass, and end the reservation.
-TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsAgainstMoreWritersThanLeaderHolds) {
+TEST_F(ReservationLimitsTest, RunCommitsAgainstMoreWritersThanLeaderHolds) {
   const int starved_count = count_starved_runs(1, 2200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");
+  EXPECT_EQ(starved_count, 0);
 }
 
-// Expected to fail: a reservation lasts for at most Reservations::kMaxDuration.
-TEST_F(ReservationLimitsTest, ExpectedFailureFunctionLongerThanReservationCommits) {
+TEST_F(ReservationLimitsTest, FunctionLongerThanReservationCommits) {
   EXPECT_EQ(run_against_writers(0, 1, 7s, 40s), "success");
   const std::string result_name = run_against_writers(0, 1, 9s, 50s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_name, "success"), "result_name");
+  EXPECT_EQ(result_name, "success");
 }
 
-// Expected to fail: beyond Reservations::kMaxReadCount reads, each conflict reserves only one more key.
-TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsWithBusyKeysBeyondReservedReads) {
+TEST_F(ReservationLimitsTest, RunCommitsWithBusyKeysBeyondReservedReads) {
   EXPECT_EQ(run_against_writers(900, 50, 300ms, 3s), "success");
   const std::string result_name = run_against_writers(1100, 50, 300ms, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_name, "success"), "result_name");
+  EXPECT_EQ(result_name, "success");
+}
+
+TEST_F(ReservationLimitsTest, RunCommitsAgainstMoreBytesThanLeaderHolds) {
+  EXPECT_EQ(count_starved_runs(1, 24, 400'000), 0);
+}
+
+TEST_F(ReservationLimitsTest, FunctionLongerThanHoldOfNodeCommits) {
+  EXPECT_EQ(run_against_writers(0, 1, 14s, 70s), "success");
 }
 
 TEST_F(ReservationLimitsTest, RunsCommitOnManyKeysAtOnce) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace tillerkv {
 namespace {
 
@@ -123,6 +125,50 @@ TEST_F(ReservationsTest, EndsWhenCommitBypassesFullQueue) {
   ASSERT_FALSE(reservations_.try_hold_request(pending, now_));
   report_commit(pending);
   EXPECT_EQ(queue_.size(), Reservations::kMaxHeldCount);
+}
+
+TEST_F(ReservationsTest, FullQueueRefusesOnlyCommitsWithTimeForResend) {
+  ASSERT_TRUE(report_conflict(1, hot_range_));
+  for (std::size_t count = 0; count < Reservations::kMaxHeldCount; ++count) ASSERT_TRUE(try_hold_commit(hot_write_));
+  for (const std::uint32_t timeout_ms : {900, 5000}) {
+    PendingRequest pending = make_commit(hot_write_);
+    pending.request.call_timeout_ms = timeout_ms;
+    EXPECT_EQ(reservations_.try_hold_request(pending, now_), timeout_ms == 5000);
+    EXPECT_EQ(reservations_.take_refusals().size(), timeout_ms == 5000 ? 1 : 0);
+  }
+}
+
+TEST(AscendingReadsTest, AgreesWithLinearSearch) {
+  std::mt19937 random(1);
+  const auto draw_range = [&] {
+    const auto draw_key = [&] { return std::string(random() % 3, static_cast<char>(random() % 6)); };
+    std::string begin = draw_key();
+    return std::pair(std::move(begin), random() % 3 == 0 ? draw_key() : std::string());
+  };
+  const auto get_end = [](const auto& range) {
+    return range.second.empty() ? get_successor_key(range.first) : range.second;
+  };
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<std::pair<std::string, std::string>> reads(1 + random() % 8);
+    std::ranges::generate(reads, draw_range);
+    if (round % 2 == 0) std::ranges::sort(reads);
+    std::string packed;
+    for (const auto& [begin, end] : reads) append_read_range(packed, {begin, end});
+    std::vector<AscendingReads> runs;
+    for (std::string_view remaining = packed; !remaining.empty();) runs.emplace_back(remaining);
+    const auto write = draw_range();
+    if (write.first >= get_end(write)) continue;
+
+    const bool has_overlap = std::ranges::any_of(runs, [&](const AscendingReads& run) {
+      const KeyRange bounds = run.get_bounds();
+      return bounds.begin < get_end(write) && write.first < bounds.end && run.overlaps_range(write.first, write.second);
+    });
+
+    const auto overlaps_write = [&](const auto& read) {
+      return std::max(read.first, write.first) < std::min(get_end(read), get_end(write));
+    };
+    ASSERT_EQ(has_overlap, std::ranges::any_of(reads, overlaps_write)) << "round " << round;
+  }
 }
 
 TEST_F(ReservationsTest, ReleasesRequestBeforeItsCallTimesOutAndGrantsItNothing) {
