@@ -10,3 +10,15 @@
 - **Cost:** During a takeover on a saturated cluster, commits keep half of the capacity instead of four fifths. After an idle period, a burst above 256 KiB needs one more round trip for each doubling. Neither was measured.
 
 [The news of the lease's end](watches-wait-for-commit-backlog.md) waited for the backlog too.
+
+## On real processes
+
+`bench.failover` killed the leader and both standbys of 8 nodes, with 80,000 actors, a TTL of 1 s and 11,000 actions/s. All traffic to the table servers shared 60 Mbit/s until about 40 s after the fault,
+which let the log commit about half of that load. The machine's load average was over 100. Each row is one run, in which no call failed and the data passed verification.
+
+| Build | End of the lease known to the five survivors, s | Their shares of the 30,000 actors open, s |
+| --- | --- | --- |
+| Before | 35 to 40; one never took a share | 63 to 71 |
+| With both fixes | 2.1 to 2.8 | 9.2 to 17.8 |
+
+With the first fix alone, some engines still learned of the end only after 26 s or more. No run has repeated the 46 machines with a saturated leader.
