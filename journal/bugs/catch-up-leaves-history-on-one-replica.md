@@ -15,3 +15,5 @@ That report was [tried and dropped before](disk-replacements-end-retention.md), 
 **Tests.** `ZoneTest.OldVersionSurvivesZoneLossAfterOthersCopiedRows`, `DiagnosisTest.ReportsRetainedVersionsOnOneReplica`.
 
 **Cost.** Two more requests for each page of a comparison. The second of two catch-ups within the retention period copies that period's writes. Not measured.
+
+**A follow-up.** After a source had timed out during that question, the copy asked it first again, which cost another 5 s. It now goes last. The same test showed this for five of eight seeds.

@@ -78,6 +78,10 @@ void RangeTransfer::handle_holder(std::size_t source_index, int holder_count, co
                                   Result<proto::CopyReply>& reply) {
   if (reply && !reply->lacks_history() && reply->end() == shard_end) ++holder_count;
   omits_history_ = holder_count == 2 || context_.peers.is_avoided(sources_[source_index]);
+  // A source that has just timed out must not be asked first again.
+  if (omits_history_) {
+    std::ranges::stable_partition(sources_, [this](const auto& name) { return !context_.peers.is_avoided(name); });
+  }
   omits_history_ ? query_source(0) : check_other_holders(source_index + 1, holder_count);
 }
 
