@@ -15,7 +15,10 @@ are the same with and without a skipped write. `ServesNoRefillWithoutItsLaterWri
 
 On real processes, 0.3.0 left a refill missing and skipped three writes to it. After a rolling upgrade all rows were right, and a scrub found no difference (one run).
 
+The first version matched the rows against the totals of any shard of the import, and so had to refuse an empty shard beside one with rows. A model acting as tester showed that with 0.3.0
+(model-labelled). The totals are now selected by the topology of the publication.
+
 **Cost.** Such a server reads the retained log and the shard once after each start. Not measured.
 
-**Limits.** The shard stays missing if over 1 GiB of writes followed the refill, or if it is empty and another shard of that import is not. Its rows and writes are kept. A forced drain of its
+**Limits.** The shard stays missing if over 1 GiB of writes followed the refill. Its rows and writes are kept. A forced drain of its
 replicas and a new refill should then restore it; that was not tried.

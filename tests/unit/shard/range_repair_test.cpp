@@ -287,10 +287,12 @@ TEST_F(RangeRepairTest, ErasesUnassignedRangeThatEarlierReleaseDistrusted) {
 // With such a mark on every replica, release 0.3.0 ingested a refill, left its range missing, and skipped its writes.
 class MissingRefillTest : public RangeRepairTest {
  protected:
-  // It publishes the rows that the range has already, so the model of the cluster stays valid.
+  // It publishes the rows that the range has already, so the model of the cluster stays valid. Its second shard is
+  // empty.
   MissingRefillTest() {
-    RowTotals totals;
-    for (int index = 500; index < kRowCount; ++index) totals.add_row(fmt::format("k{}", index), value_);
+    cluster.change_shards({{"", "abc"}, {"k500", "abc"}, {"m", "abc"}});
+    std::array<RowTotals, 2> totals;
+    for (int index = 500; index < kRowCount; ++index) totals[0].add_row(fmt::format("k{}", index), value_);
     proto::Topology topology = cluster.log.get_topology();
     proto::ImportJob& job = *topology.add_imports();
     job.set_id(1);
@@ -301,18 +303,20 @@ class MissingRefillTest : public RangeRepairTest {
     job.set_state(proto::ImportJob::PUBLISHED);
     job.set_version(version_);
     job.set_publication_index(cluster.log.get_point().index + 1);
-    job.set_shard_totals(encode_shard_totals({&totals, 1}));
+    job.set_shard_totals(encode_shard_totals(totals));
     std::string mutations;
     append_mutation(mutations, {MutationType::clear_range, job.begin(), job.end()});
     cluster.log.append_record(mutations, topology);
-    cluster.commit_mutations({{MutationType::add, "k600", "12345678"}, {MutationType::clear_range, "k490", "k510"}});
+    cluster.commit_mutations({{MutationType::add, "k600", "12345678"},
+                              {MutationType::clear_range, "k490", "k510"},
+                              {MutationType::set, "m1", "later"}});
     cluster.run_commits(5s);
   }
 
   // Gives the replicas the state that release 0.3.0 left, with the first `row_count` rows of the refill.
   void upgrade_replicas(int row_count) {
     AvailableRanges distrusted;
-    distrusted.fill_range({"k700", "k710"});
+    distrusted.fill_range({"k700", "n"});
     for (const char name : {'a', 'b', 'c'}) {
       restart_server(name, [&](MemoryRowState& disk) {
         for (int index = 500; index < 500 + row_count; ++index)
@@ -322,7 +326,7 @@ class MissingRefillTest : public RangeRepairTest {
       });
     }
     cluster.run_commits(5s);
-    ASSERT_TRUE(has_stored_value('a', "k600"));
+    ASSERT_EQ(has_stored_value('a', "k600"), row_count > 100);
     ASSERT_FALSE(cluster.read_routed(request_keys({"k100"})).has_error());
   }
 
@@ -335,12 +339,18 @@ class MissingRefillTest : public RangeRepairTest {
 TEST_F(MissingRefillTest, ServesRefillThatEarlierReleaseLeftMissing) {
   upgrade_replicas(kRowCount - 500);
   ASSERT_TRUE(is_refill_readable());
-  expect_intact_replicas(kRowCount - 20);
+  expect_intact_replicas(kRowCount - 19);
 }
 
 TEST_F(MissingRefillTest, ServesNoRefillThatDiffersFromItsPublication) {
   upgrade_replicas(kRowCount - 501);
   EXPECT_FALSE(is_refill_readable());
+}
+
+TEST_F(MissingRefillTest, TakesNoShardWithoutItsRowsForEmptyShard) {
+  upgrade_replicas(0);
+  EXPECT_FALSE(is_refill_readable());
+  EXPECT_FALSE(cluster.read_routed(request_keys({"m1"})).has_error());
 }
 
 TEST_F(MissingRefillTest, ServesNoRefillWithoutItsLaterWrites) {

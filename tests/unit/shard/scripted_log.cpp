@@ -53,6 +53,7 @@ Result<void> ScriptedLog::handle_message(ChannelId id, const Channel& channel, c
   } else if (message.has_follow_request()) {
     Follower& follower = followers_[id];
     follower.next_index = message.follow_request().next_index();
+    follower.starts_at_base = message.follow_request().tail_bytes() == std::numeric_limits<std::uint64_t>::max();
     if (message.follow_request().has_filter()) follower.filter.emplace();
     for (const auto& range : message.follow_request().filter())
       follower.filter->push_back({range.begin(), range.end()});
@@ -80,8 +81,9 @@ void ScriptedLog::send_records() {
     if (follower.next_index > commit_index_) continue;
     proto::Message message;
     if (follower.next_index <= base_index_) {
-      *message.mutable_follow_batch()->mutable_base() = describe_base(commit_index_);
-      follower.next_index = commit_index_ + 1;
+      const std::uint64_t start_index = follower.starts_at_base ? base_index_ : commit_index_;
+      *message.mutable_follow_batch()->mutable_base() = describe_base(start_index);
+      follower.next_index = start_index + 1;
     }
     for (; follower.next_index <= commit_index_; ++follower.next_index) {
       const LogRecordPtr& record = records_[follower.next_index - 1];

@@ -32,6 +32,7 @@ class ScriptedLog {
  private:
   struct Follower {
     std::uint64_t next_index = 0;
+    bool starts_at_base = false;  // After a gap. Otherwise it starts at the end.
     std::optional<std::vector<KeyRange>> filter;
   };
 

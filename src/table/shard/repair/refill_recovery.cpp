@@ -9,6 +9,19 @@ namespace {
 // The mutations must be one write, because only the published rows can be verified after a crash.
 constexpr std::size_t kMaxMutationBytes = std::size_t{1} << 30;
 
+// Returns nothing unless `range` is a shard of `job`, which `topology` publishes.
+std::optional<RowTotals> find_shard_totals(const proto::Topology& topology, const proto::ImportJob& job,
+                                           const KeyRange& range) {
+  const std::vector<RowTotals> totals = decode_shard_totals(job.shard_totals());
+  const auto [first_index, end_index] = find_shard_indexes(topology, get_job_range(job));
+  const int index = find_shard_index(topology, range.begin);
+  if (std::ssize(totals) != end_index - first_index || index < first_index || index >= end_index ||
+      get_shard_range(topology, index) != range) {
+    return std::nullopt;
+  }
+  return totals[index - first_index];
+}
+
 }  // namespace
 
 std::optional<KeyRange> RefillRecovery::find_candidate(const ShardWriter& writer, std::string_view begin) {
@@ -24,10 +37,11 @@ std::optional<KeyRange> RefillRecovery::find_candidate(const ShardWriter& writer
 
 RefillRecovery::RefillRecovery(EventLoop& loop, const ReplicaDiscovery& directory, StoreWorker& worker,
                                ShardWriter& writer, KeyRange range)
-    : worker_(worker), writer_(writer), range_(std::move(range)), last_index_(directory.get_highest_base_index()) {
+    : worker_(worker), writer_(writer), range_(std::move(range)) {
   const auto handle_gap = [this](const proto::LogBase& base) {
     records_.clear();
-    published_totals_.clear();
+    published_totals_.reset();
+    topology_ = std::make_shared<proto::Topology>(base.topology());
     last_index_ = base.point().index();
   };
   const auto handle_records = [this](std::span<const LogRecordPtr> records) {
@@ -36,24 +50,26 @@ RefillRecovery::RefillRecovery(EventLoop& loop, const ReplicaDiscovery& director
     consume_records();
   };
   follower_ = std::make_unique<LogFollower>(
-      loop, directory, LogFollower::Options{.next_index = last_index_ + 1, .filter = std::vector{range_}},
+      loop, directory,
+      LogFollower::Options{
+          .next_index = 1, .tail_bytes = std::numeric_limits<std::uint64_t>::max(), .filter = std::vector{range_}},
       LogFollower::Handlers{.handle_gap = handle_gap, .handle_records = handle_records});
 }
 
 void RefillRecovery::consume_records() {
   const std::uint64_t applied_index = writer_.get_position().point.index;
   for (; !records_.empty() && records_.front()->get_header().index <= applied_index; records_.pop_front()) {
+    if (records_.front()->changes_topology()) topology_ = records_.front()->apply_topology(topology_).value_or(nullptr);
     const proto::ImportJob* job = records_.front()->find_publication();
     if (job && job->begin() < range_.end && range_.begin < job->end()) {
-      const bool covers_range = job->begin() <= range_.begin && range_.end <= job->end();
-      published_totals_ = covers_range ? decode_shard_totals(job->shard_totals()) : std::vector<RowTotals>();
+      published_totals_ = topology_ ? find_shard_totals(*topology_, *job, range_) : std::nullopt;
       later_mutations_.clear();
-    } else if (!published_totals_.empty()) {
+    } else if (published_totals_) {
       records_.front()->visit_entries([this](Version /*version*/, std::string_view mutations) {
         ClearRangeClipper clipper({&range_, 1});
         later_mutations_ += clipper.clip_mutations(clipper.filter_mutations(mutations));
       });
-      if (later_mutations_.size() > kMaxMutationBytes) published_totals_.clear();
+      if (later_mutations_.size() > kMaxMutationBytes) published_totals_.reset();
     }
   }
 }
@@ -62,14 +78,14 @@ Result<bool> RefillRecovery::advance_recovery() {
   consume_records();
   if (find_candidate(writer_, range_.begin) != range_) return true;
   if (is_reading_ || last_index_ < writer_.get_position().point.index) return false;
-  if (published_totals_.empty()) return true;
+  if (!published_totals_) return true;
   if (copy_write_count_ != writer_.get_copy_write_count()) {
     copy_write_count_ = writer_.get_copy_write_count();
     stored_totals_ = {};
     read_next_page(range_.begin);
     return false;
   }
-  if (!matches_publication()) return true;
+  if (published_totals_ != stored_totals_) return true;
   LOG_WARNING("the missing range {} holds the rows of its import; replaying {} bytes of later writes",
               quote_range(range_), later_mutations_.size());
   // The versions of those writes may be below the GC watermark.
@@ -79,12 +95,6 @@ Result<bool> RefillRecovery::advance_recovery() {
                                          .changes = {{version, later_mutations_}},
                                          .merge_begin = range_.begin}));
   return true;
-}
-
-// The checksum covers the keys, so only the totals of an empty shard do not show which shard they are of.
-bool RefillRecovery::matches_publication() const {
-  const auto match_count = std::ranges::count(published_totals_, stored_totals_);
-  return stored_totals_.row_count == 0 ? match_count == std::ssize(published_totals_) : match_count > 0;
 }
 
 void RefillRecovery::read_next_page(const std::string& begin) {

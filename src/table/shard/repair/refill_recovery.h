@@ -34,7 +34,6 @@ class RefillRecovery : public std::enable_shared_from_this<RefillRecovery> {
   void consume_records();
   void read_next_page(const std::string& begin);
   void handle_page(Result<Page>& page);
-  bool matches_publication() const;
 
   StoreWorker& worker_;
   ShardWriter& writer_;
@@ -42,8 +41,9 @@ class RefillRecovery : public std::enable_shared_from_this<RefillRecovery> {
   std::unique_ptr<LogFollower> follower_;
   std::deque<LogRecordPtr> records_;  // Received, and above the applied index.
   std::uint64_t last_index_ = 0;      // Of the received records.
-  // Of the last publication through the applied index, if it covers the range; otherwise empty.
-  std::vector<RowTotals> published_totals_;
+  TopologyPtr topology_;              // Before records_.
+  // Of the range in its last publication through the applied index.
+  std::optional<RowTotals> published_totals_;
   std::string later_mutations_;  // To the range, since that publication.
 
   bool is_reading_ = false;
