@@ -13,7 +13,7 @@ found them all. Scans, `scrub` and `backup` failed for good.
 **Fix.**
 
 1. Each new table has an XOR parity over its prefix-compressed keys, and their checksum, in a table property (`key_parity.h`). It is folded to the smallest power of two that covers three
-   consecutive blocks, at most 8 KiB. When a scan fails before its first row, `DamageScanner` recovers the lost keys, merges them with the keys of all other runs, and reads each singly.
+   consecutive blocks, at most 128 KiB. When a scan fails before its first row, `DamageScanner` recovers the lost keys, merges them with the keys of all other runs, and reads each singly.
    The reply ends before the first key that it cannot read, and the reader continues at another replica, as after any partial reply. No message changed.
 2. A replica withholds the range only from the start of its own probe until that fails or the range is erased. Of two replicas, the one that probes later is always refused by the other.
 
@@ -31,10 +31,18 @@ found them all. Scans, `scrub` and `backup` failed for good.
 The tester's script passes. With a steady load and an open snapshot, scans were right at once, and the three repairs took 18 s (one run). The first waited 15 s for the snapshot's version, which
 no replica could scan, and the snapshot then failed for those keys.
 
-**Cost.** Up to 8 KiB for each table, on disk and in memory while it is open; 512 bytes for sequential keys with values of 100 bytes. Damage there counts as damage to the table's metadata.
+**Cost.** The keys of about three blocks for each table, on disk and in memory while it is open. That is an estimated 512 bytes for sequential keys with values of 100 bytes. Damage there counts as damage to the table's metadata.
 The CPU time in flushes and compactions was not measured. The first scan that meets a damaged block reads its whole table.
 
 **Limits.** A replica whose keys are not recoverable serves no scan in the range of its damaged block, so the others must hold those rows.
 A table of an earlier release has no parity until it is compacted, and the parity does not cover distant blocks of one table
 (`DamageScannerTest.ExpectedFailureScansRowsBetweenDamagedBlocksBeyondKeyParity`). For such tables no safe fix exists: the disks are the same whether or not one more row was in all
 three damaged blocks. A version that needs the history is not served this way either, so a backup that began before the last flush must be repeated.
+
+**Found in the review** by a model acting as tester, on real processes (model-labelled). It saw no wrong row.
+
+| Find | State |
+| --- | --- |
+| Keys with 3,000 distinct bytes exceeded the first limit of the parity, 8 KiB | Fixed: `DamageScannerTest.ScansUpToDamagedRowAmongLongestKeys` |
+| The repair of all three replicas ends an open snapshot for those keys | Open, not attempted: `DamageScannerTest.ExpectedFailureScansOldVersionAcrossOverlappingDamage`. Point reads and `read_changes` would have to skip a damaged history file by its recovered keys |
+| With two damaged blocks on each replica, each holds the last copy of some row, and none may erase the range | Open, not attempted: `OverlappingBlockTest.ExpectedFailureRepairsReplicasThatEachHoldLastCopyOfRow`. The repair would have to fetch the rows first, its own included, and replace the range in one write |

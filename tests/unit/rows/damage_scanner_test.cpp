@@ -8,6 +8,7 @@
 
 #include "table/rows/rocksdb/rocks_errors.h"
 #include "tests/unit/rows/row_store_fixture.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -135,6 +136,39 @@ TEST_F(DamageScannerTest, NeverOmitsRowOfBlockThatAllReplicasHaveLost) {
   ASSERT_NO_FATAL_FAILURE(damage_row(kDamagedIndex, 1));
   open_replica();
   for (const bool is_reverse : {false, true}) EXPECT_FALSE(scan_replicas(is_reverse, /*is_bulk=*/false, /*limit=*/0));
+}
+
+TEST_F(DamageScannerTest, ScansUpToDamagedRowAmongLongestKeys) {
+  std::mt19937 random(1);
+  reopen_store();
+  for (int index = 0; index < 40; ++index) {
+    std::string key = format_key(index);
+    while (key.size() < kMaxKeyBytes) key += static_cast<char>(random());
+    write_mutation(MutationType::set, key, format_value(index));
+  }
+  require_success(store_->flush_writes());
+  store_.reset();
+  ASSERT_NO_FATAL_FAILURE(damage_row(20, 1));
+  reopen_store();
+  proto::ReadRequest request;
+  request.add_ranges()->set_begin(format_key(20));
+  request.mutable_ranges(0)->set_end("z");
+  proto::ReadReply reply;
+  ASSERT_TRUE(store_->read_rows(request, version_, reply));
+  EXPECT_TRUE(reply.ranges(0).resume_key() == expected_rows_.lower_bound(format_key(20))->first);
+}
+
+// Known issue: the history has no point reads, so only the newest flushed state is scanned across a damaged block.
+TEST_F(DamageScannerTest, ExpectedFailureScansOldVersionAcrossOverlappingDamage) {
+  for (int index = 0; index < kReplicaCount; ++index) {
+    write_replica(index, /*seed=*/0);
+    ASSERT_NO_FATAL_FAILURE(damage_row(kDamagedIndex + index, 1));
+    reopen_store();
+    replicas_.push_back(std::move(store_));
+  }
+  --version_;
+  const bool has_scan_succeeded = scan_replicas(/*is_reverse=*/false, /*is_bulk=*/true, /*limit=*/0).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
 }
 
 // Known issue: the parity of a table covers only about three consecutive blocks.

@@ -1,5 +1,6 @@
 // Scrubs, repairs of damaged ranges, and catch-up by digest.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/import_jobs.h"
 #include "table/shard/shard_format.h"
@@ -163,6 +164,17 @@ TEST_P(OverlappingBlockTest, KeepsLastCopyOfEachRow) {
   for (const std::string key : {"k101", "k102", "k103"}) {
     EXPECT_FALSE(cluster.read_routed(request_keys({key})).has_error()) << key;
   }
+}
+
+// Known issue: a replica erases the range of its block only if the others hold every row of it.
+TEST_P(OverlappingBlockTest, ExpectedFailureRepairsReplicasThatEachHoldLastCopyOfRow) {
+  get_damage('a') = {{"k102", "k104"}};
+  get_damage('b') = {{"k101", "k102"}, {"k103", "k104"}};
+  get_damage('c') = {{"k101", "k103"}};
+  for (const char name : {'a', 'b', 'c'}) cluster.read_direct(name, request_keys({"k101", "k102"}));
+  cluster.run_commits(20s);
+  const bool is_repaired = get_damage('a').empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingBlockTest, testing::Range(1, 5));

@@ -9,8 +9,8 @@ namespace tillerkv {
 namespace {
 
 constexpr const char* kPropertyName = "tillerkv.key_parity.1";
-// A power of two, like each smaller parity.
-constexpr std::size_t kMaxParityBytes = 8192;
+// A power of two, like each smaller parity. Only the longest keys need it.
+constexpr std::size_t kMaxParityBytes = std::size_t{128} << 10;
 // The parity covers this many consecutive blocks, which is what one sector can span.
 constexpr std::size_t kCoveredBlockCount = 3;
 // An iterator cannot return the keys beside a damaged block, and the next one is encoded relative to them.
