@@ -531,3 +531,31 @@ This review is model-labelled. Its model wrote none of the changes, and made the
 | Seed 1386 of the simulator | The workload deleted a client without resolving a resent commit whose first copy was never sent. | It resolves that commit. |
 | `test_damaged_level0_footer.py`, `test_initialization.py` | None: their fixed sleeps could only make them pass too early. | They wait for the rebuild, and for the connections to the seed. |
 | `chaos` with `lose-table` and with zone faults | Not reproduced: 6 and 4 runs passed with all processes on one core of a busy machine. | None |
+
+## Model comparisons on real processes
+
+Most bugs of 0.3.0 lay where two features meet, outside the simulator. `tests/operations/test_model_*.py` run those combinations on real files.
+One sequential writer (`row_model.py`) knows the rows of every version. `TILLERKV_TEST_SEED`, by default 1, selects its mutations, the order of the
+faults and their targets; each seed runs every fault of its test. A seed does not fix the timing. The tests and these runs are model-labelled.
+
+Each test ran against the servers, commands and Python package of 0.3.0 (6a666fef), with waits of 25 s instead of 300 s.
+
+| Test | Mixes | Compares | Finds in 0.3.0 | Runs that failed there |
+| --- | --- | --- | --- | --- |
+| `repair` | Block damage, scrubs beside writes, imports, a prefix restore, restarts, erased rows | Each replica and the client, at two open snapshots and the newest version | [A scan omits 500 imported rows](bugs/repair-hides-imported-rows.md) | 3 of 4 |
+| `log_damage` | A damaged record, a scrub, another member's lost disk and a restart, for each member in turn | That commits continue, the whole change feed, and the rows | [Commits stop](bugs/old-log-damage-stays-unrepaired.md) | 3 of 3 |
+| `purge` | Overlapping purges, imports, a damaged block and staged file, restarts | Every file for the erased values, and all other rows | [A staged file keeps the value](bugs/purge-skips-unreadable-files.md) | 3 of 3 |
+| `archive` | The writer and a follower, their restarts, imports, a prefix restore, a deleted file, block damage, elections | The archive at several versions, each state that the standby serves, the promoted and a restored cluster | [`ready` although a file is missing](bugs/writer-reports-false-success.md) | 2 of 2; with seed 2 a later wait timed out instead |
+| `lost_ranges` | An import, a repair, a prefix restore, restarts, a lost shard, its refill | `range_lost` or the right value during the loss, and all rows afterwards | [The refill deletes restored rows](bugs/forced-refill-deletes-restored-prefix.md) | 3 of 3 |
+| `queues` | Failing handlers, reused IDs, replaced and cancelled timers, closed consumers, restarts | One effect of each message, and the attempts of each dead letter | [Dead letters are never delivered](bugs/dead-letters-with-one-id-were-deleted.md) | 5 of 5 |
+
+With seed 1, each passed 8 of 8 runs on a machine with a load average near 100, mostly in 3 to 25 s.
+
+| Failure while they were written | Cause, in the test | Change |
+| --- | --- | --- |
+| The archive lacked the model's last version at `ready`. | A commit without user rows had followed it, and the writer copied the rows at that later version. | It compares the newest version. |
+| A repaired replica refused an open snapshot for 300 s, in 3 runs. | The damaged file was also a part of its history, which it then discarded. The other replicas hold that version. | A replica must serve the newest version, and the cluster each snapshot. |
+| The writer ran out of keys. | It deletes more rows than it creates. | It starts with 3,000. |
+
+They do not cover power loss, partitions, S3, TLS, the refill of a lost range from an archive, or queues together with file damage or restores.
+`chaos` opens owner leases, but no run has shown that it catches a bug in them.

@@ -1,0 +1,44 @@
+"""The faults that the model comparisons inject into the processes and files of a cluster."""
+
+import contextlib
+import os
+import pathlib
+
+from row_model import TIMEOUT, UNIQUE_VALUE_BYTES
+from test_backup import require_success
+
+SMALL_BUFFERS = ("--table-arg=--write-buffer-mib=1", "--table-arg=--row-cache-mib=2", "--table-arg=--read-threads=2")
+ROW_FILES = "rows/newest/*.sst"
+LOG_FILES = "log/segment-*"
+
+
+def damage_value(table, pattern, value):
+    """Inverts the first byte of `value` in each file that matches `pattern`. Returns the number of those files."""
+    assert len(value) >= UNIQUE_VALUE_BYTES
+    file_count = 0
+    for path in pathlib.Path(table.data_dir).glob(pattern):
+        # A compaction can delete the file.
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            if (offset := file.read().find(value)) >= 0:
+                os.pwrite(file.fileno(), bytes([value[0] ^ 0xFF]), offset)
+                os.fsync(file.fileno())
+                file_count += 1
+    return file_count
+
+
+def wait_for_recovery(cluster):
+    cluster.wait_until_healthy(needs_history=False, timeout=TIMEOUT)
+
+
+def scrub_cluster(cluster):
+    require_success(cluster, "scrub", "--timeout", TIMEOUT)
+    wait_for_recovery(cluster)
+
+
+def restart_server(model, server, modify_files=lambda: None):
+    """Kills `server`, and commits while it is down and while it recovers."""
+    server.stop_process()
+    model.commit_random_mutations()
+    modify_files()
+    server.start_if_stopped()
+    model.commit_during_call(lambda: wait_for_recovery(model.cluster))
