@@ -555,6 +555,7 @@ With seed 1, each passed 8 of 8 runs on a machine with a load average near 100, 
 | --- | --- | --- |
 | The archive lacked the model's last version at `ready`. | A commit without user rows had followed it, and the writer copied the rows at that later version. | It compares the newest version. |
 | A repaired replica refused an open snapshot for 300 s, in 3 runs. | The damaged file was also a part of its history, which it then discarded. The other replicas hold that version. | A replica must serve the newest version, and the cluster each snapshot. |
+| `purge` took 70 to 80 s in about one run of 20. | A snapshot that is open for 100 ms pins its version for 60 s, also after its close. A pause of 0.5 s in it gave 83 s. | It reads in a transaction while purges run. |
 | The writer ran out of keys. | It deletes more rows than it creates. | It starts with 3,000. |
 
 They do not cover power loss, partitions, S3, TLS, the refill of a lost range from an archive, or queues together with file damage or restores.

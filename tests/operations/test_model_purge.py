@@ -8,7 +8,7 @@ import pathlib
 import tillerkv
 from local_cluster import wait_until
 from model_faults import ROW_FILES, SMALL_BUFFERS, damage_value, restart_server, scrub_cluster
-from row_model import TIMEOUT, open_model, shuffle_steps
+from row_model import KEY_RANGE, TIMEOUT, compare_rows, open_model, shuffle_steps
 from test_backup import require_success
 from test_import import write_file
 
@@ -69,6 +69,12 @@ def purge_values(cluster, prefix, values):
     assert list_files_with_values(cluster, values) == []
 
 
+def check_rows_without_pin(model):
+    """A snapshot that stays open for 100 ms would delay the running purges by the 60 s of its pin."""
+    rows = model.db.run(lambda transaction: transaction.get_range(*KEY_RANGE), timeout=TIMEOUT)
+    compare_rows(rows, sorted(model.rows.items()), "the newest version")
+
+
 def test_purges_remove_only_erased_values_under_damage_imports_and_restarts(start_cluster, tmp_path):
     cluster = start_cluster(*SMALL_BUFFERS, "--table-arg=--version-retention=2")
     steps = [commit_rows_and_restart_table, commit_rows_and_restart_leader]
@@ -89,7 +95,7 @@ def test_purges_remove_only_erased_values_under_damage_imports_and_restarts(star
             wait_until(lambda: list_files_with_values(cluster, values), "a file with the values")
             model.commit_mutations([("clear_range", *tillerkv.get_prefix_range(prefix)), ("set", rows[0][0], b"")])
             purges.append(executor.submit(purge_values, cluster, prefix, values))
-            model.check_newest_rows()
+            check_rows_without_pin(model)
         model.commit_during_call(lambda: [purge.result() for purge in purges])
         for table in cluster.tables:
             restart_server(model, table)
