@@ -367,21 +367,18 @@ def archive_in_new_log_files(source, archive, *arguments):
 
 
 def test_reload_advances_version_before_its_rows_appear(start_cluster, tmp_path):
-    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    source, standby, archive = start_cluster(), start_cluster("--table-arg=--version-retention=600"), tmp_path / "a"
     with start_archiver(source, archive), start_follower(source, standby, archive):
         pass
     source_version, path = 1 << 50, tmp_path / "rows.jsonl"
     path.write_text(json.dumps({"key": "p/1", "value": "sword", "snapshot_version": source_version}))
     for log_path in archive_in_new_log_files(source, archive, "import", "--prefix", "p/", path):
         log_path.unlink()
-
-    def get_version_with_row():
-        with contextlib.suppress(tillerkv.Error), db.snapshot(allow_stale=True, timeout=5) as snapshot:
-            return snapshot.get(b"p/1") and snapshot.version
-
-    with start_archiver(source, archive), tillerkv.connect(standby.addresses) as db:
-        with BackgroundCommand(standby, "restore", archive, "--follow"):
-            assert wait_until(get_version_with_row, "the reload", timeout=300) > source_version
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        with tillerkv.connect(standby.addresses) as db:
+            assert db.snapshot(allow_stale=True).get(b"p/1") == b"sword"
+            # A promotion can follow any commit that holds the row.
+            assert db.snapshot(version=source_version).get(b"p/1") is None
 
 
 def test_follower_outlasts_log_file_that_is_marked_during_its_read(start_cluster, tmp_path):

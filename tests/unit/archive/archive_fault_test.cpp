@@ -109,7 +109,10 @@ TEST_F(ArchiveFaultTest, BriefAbsenceOfTargetMarksNoFile) {
     for (int absent_count = 1; absent_count < 40; ++absent_count) {
       target->objects = objects;
       ASSERT_TRUE(open_writer());
-      target->is_mounted = [&, index = -first_index] mutable { return ++index <= 0 || index > absent_count; };
+      target->is_mounted = [&, index = -first_index] mutable {
+        ++index;
+        return index <= 0 || index > absent_count;
+      };
       std::ignore = first_index % 2 == 0 && writer->mark_missing_files();
       std::ignore = writer->merge_log();
       target->is_mounted = [] { return true; };
