@@ -5,5 +5,6 @@
   retention released them.
 - **Cause:** A failed append ends its segment, and every segment held a descriptor.
 - **Fix:** A faulty segment is open only during a read (`SegmentHandle`).
-- **Test:** `FailedAppendsKeepNoFileOpen`.
+  The first version held a mutex while it opened the file, which could deadlock the simulator's single thread.
+- **Tests:** `FailedAppendsKeepNoFileOpen`, `RemovalDuringOpeningLeavesNoFile`.
 - **Cost:** One `open` for each read of a faulty or rewritten segment. Not measured.

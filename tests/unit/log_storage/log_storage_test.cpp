@@ -8,6 +8,7 @@
 
 #include "runtime/posix_file_system.h"
 #include "table/log/storage/frame_format.h"
+#include "table/log/storage/segment_handle.h"
 #include "tests/support/simulated_file_system.h"
 #include "tests/unit/log_storage/test_log.h"
 
@@ -467,6 +468,27 @@ TEST_F(LogStorageTest, VerifiesReplacedRecordsAndSizeOfSegments) {
   EXPECT_FALSE(log_.recovery.is_damaged);
   ASSERT_TRUE(disk_.open_file(get_segment_path(2), /*is_direct=*/false).value()->set_size(kBlockBytes));
   EXPECT_EQ(list_damage(), std::vector<std::uint64_t>{4});
+}
+
+TEST(SegmentHandleTest, RemovalDuringOpeningLeavesNoFile) {
+  struct RemovingFileSystem : SimulatedFileSystem {
+    using SimulatedFileSystem::SimulatedFileSystem;
+
+    Result<std::unique_ptr<File>> open_file(const std::string& path, bool is_direct) override {
+      handle->mark_removed();
+      RETURN_IF_ERROR(remove_file(path));
+      return SimulatedFileSystem::open_file(path, is_direct);
+    }
+
+    SegmentHandle* handle = nullptr;
+  };
+  SimulatedScheduler scheduler;
+  RemovingFileSystem disk(scheduler);
+  ASSERT_TRUE(disk.create_directories("/log"));
+  SegmentHandle handle(disk, "/log/segment", /*is_direct=*/false, /*file=*/nullptr);
+  disk.handle = &handle;
+  EXPECT_FALSE(handle.get_size());
+  EXPECT_TRUE(disk.list_directory("/log").value().empty());
 }
 
 TEST_F(LogStorageTest, FailedAppendsKeepNoFileOpen) {

@@ -8,16 +8,19 @@ void SegmentHandle::close_descriptor() {
 }
 
 void SegmentHandle::mark_removed() {
-  const std::scoped_lock lock(mutex_);
-  file_.reset();
   is_removed_ = true;
+  close_descriptor();
 }
 
 Result<std::shared_ptr<File>> SegmentHandle::acquire_file() {
-  const std::scoped_lock lock(mutex_);
-  if (file_) return file_;
-  if (is_removed_) return make_error(ErrorCode::io_error, "{} has been removed", path_);
-  return file_system_.open_file(path_, is_direct_);
+  if (const std::scoped_lock lock(mutex_); file_) return file_;
+  if (!is_removed_) {
+    auto file = file_system_.open_file(path_, is_direct_);
+    if (!is_removed_) return file;
+    // The removal may have preceded the opening, which has then created the file again.
+    std::ignore = file_system_.remove_file(path_);
+  }
+  return make_error(ErrorCode::io_error, "{} has been removed", path_);
 }
 
 Result<std::size_t> SegmentHandle::read_at(std::uint64_t offset, std::span<char> buffer) {

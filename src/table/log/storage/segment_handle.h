@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -9,7 +10,7 @@
 namespace tillerkv {
 
 // A segment file whose descriptor can be closed. Each failed append ends a segment, so their number has no bound.
-// Thread-safe.
+// Thread-safe; no lock is held while a file is opened.
 class SegmentHandle final : public File {
  public:
   SegmentHandle(FileSystem& file_system, std::string path, bool is_direct, std::unique_ptr<File> file)
@@ -34,7 +35,7 @@ class SegmentHandle final : public File {
   const bool is_direct_;
   std::mutex mutex_;
   std::shared_ptr<File> file_;
-  bool is_removed_ = false;
+  std::atomic<bool> is_removed_ = false;
 };
 
 }  // namespace tillerkv
