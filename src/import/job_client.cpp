@@ -82,38 +82,54 @@ Future<void> JobClient::send_step(proto::ImportRequest::Step step, proto::Import
   commit.set_kind(proto::CommitRequest::ADMIN);
   *commit.mutable_admin()->mutable_import_step() = std::move(request);
   if (cursor_condition_) *commit.mutable_admin()->mutable_cursor_condition() = *cursor_condition_;
+  // This object may be destroyed during the wait of a background step.
+  const std::shared_ptr<LeaderState> leader = leader_;
   Result<proto::CommitReply> reply = co_await client_.send_commit(std::move(commit));
   CO_RETURN_IF_ERROR(reply);
-  if (reply->known_point().index() >= state_index_) {
-    state_index_ = reply->known_point().index();
-    state_ = std::make_shared<proto::ImportReply>(std::move(*reply->mutable_import_state()));
+  if (reply->known_point().index() >= leader->index) {
+    leader->index = reply->known_point().index();
+    leader->reply = std::make_shared<proto::ImportReply>(std::move(*reply->mutable_import_state()));
   }
   co_return {};
 }
 
+bool JobClient::start_refresh_interval() {
+  if (get_time() < refresh_time_) return false;
+  refresh_time_ = get_time() + kRefreshInterval;
+  return true;
+}
+
 Future<void> JobClient::refresh_state() {
-  if (const Instant now = core_->get_loop().get_time(); now >= refresh_time_) {
-    refresh_time_ = now + kRefreshInterval;
-    CO_RETURN_IF_ERROR(co_await send_step(proto::ImportRequest::QUERY));
-  }
-  co_return check_job();
+  if (!start_refresh_interval()) co_return {};
+  co_return co_await send_step(proto::ImportRequest::QUERY);
+}
+
+void JobClient::start_refresh() {
+  if (leader_->is_refreshing || !start_refresh_interval()) return;
+  leader_->is_refreshing = true;
+  send_step(proto::ImportRequest::QUERY).then([leader = leader_](Result<void> result) {
+    leader->is_refreshing = false;
+    if (!result && !client::is_refusal(result.error().code)) leader->refresh_error = std::move(result.error());
+  });
 }
 
 Result<void> JobClient::check_job() const {
-  if (!state_->has_job()) {
+  if (leader_->refresh_error) return std::unexpected(*leader_->refresh_error);
+  if (!get_state()->has_job()) {
     return make_error(ErrorCode::outcome_discarded, "import job {} has ended, and the cluster no longer records how",
                       quote_key(job_.name()));
   }
-  if (state_->job().state() != proto::ImportJob::ABORTED) return {};
+  if (get_state()->job().state() != proto::ImportJob::ABORTED) return {};
   return make_error(ErrorCode::aborted, "import job {} was aborted, and has imported nothing: {}",
-                    quote_key(job_.name()), escape_bytes(state_->job().abort_reason()));
+                    quote_key(job_.name()), escape_bytes(get_state()->job().abort_reason()));
 }
 
 Future<proto::StagingReply> JobClient::send_staging_request(std::string server_name,
                                                             std::shared_ptr<proto::Message> message) {
   if (is_closed_ || core_->is_closed()) co_return make_cancellation();
-  const auto address = state_->server_addresses().find(server_name);
-  if (address == state_->server_addresses().end()) {
+  if (staging_error_) co_return std::unexpected(*staging_error_);
+  const auto address = get_state()->server_addresses().find(server_name);
+  if (address == get_state()->server_addresses().end()) {
     co_return make_error(ErrorCode::unavailable, "table server {} has no address", server_name);
   }
   if (!connections_) connections_.emplace(core_->get_loop(), core_->get_dispatcher().get_connections().get_identity());
@@ -121,12 +137,16 @@ Future<proto::StagingReply> JobClient::send_staging_request(std::string server_n
   message->mutable_staging_request()->set_server_name(server_name);
   // The error of a WRITE may be that of a relay server. The FIND of the next attempt identifies it.
   const bool is_direct = message->staging_request().kind() != proto::StagingRequest::WRITE;
+  const Instant send_time = get_time();
   const Promise<proto::StagingReply> promise;
   connections_->send_request(address->second, std::move(message),
                              [promise](Result<proto::StagingReply> reply) { promise.set_result(std::move(reply)); });
   Result<proto::StagingReply> reply = co_await promise.get_future();
-  if (!reply && reply.error().code == ErrorCode::io_error && is_direct) {
-    std::ignore = co_await report_slow_server(server_name);
+  if (staging_error_) co_return std::unexpected(*staging_error_);
+  if (is_direct && reply) {
+    failed_server_detector_.add_success(server_name, get_time());
+  } else if (is_direct && failed_server_detector_.add_error(server_name, reply.error().code, send_time, get_time())) {
+    report_slow_server(server_name);
   }
   if (!reply && !is_permanent(reply.error().code)) {
     reply.error().message = fmt::format("table server {}: {}", server_name, reply.error().message);
@@ -134,11 +154,27 @@ Future<proto::StagingReply> JobClient::send_staging_request(std::string server_n
   co_return reply;
 }
 
-Future<void> JobClient::report_slow_server(std::string server_name) {
-  if (contains_name(state_->job().slow_servers(), server_name)) co_return {};
+void JobClient::report_slow_server(const std::string& server_name) {
+  if (contains_name(get_state()->job().slow_servers(), server_name)) return;
+  if (!leader_->reported_names.insert(server_name).second) return;
   proto::ImportRequest request;
-  request.set_slow_server(std::move(server_name));
-  co_return co_await send_step(proto::ImportRequest::REPORT_SLOW_SERVER, std::move(request));
+  request.set_slow_server(server_name);
+  // After a failure the import continues with that server, and reports it again.
+  send_step(proto::ImportRequest::REPORT_SLOW_SERVER, std::move(request))
+      .then([leader = leader_, server_name](const Result<void>& /*result*/) {
+        leader->reported_names.erase(server_name);
+      });
+}
+
+Future<void> JobClient::stop_staging(Error error) {
+  if (staging_error_) co_return std::unexpected(*staging_error_);
+  staging_error_ = error;
+  // The caller may be inside a handler of a connection.
+  std::ignore = co_await run_on_loop<void>([this]() -> Future<void> {
+    if (connections_) connections_->close_connections(*staging_error_);
+    co_return {};
+  });
+  co_return std::unexpected(std::move(error));
 }
 
 Future<void> JobClient::acquire_slot(Slots& slots, int max_count) {
@@ -176,6 +212,7 @@ Instant JobClient::compute_deadline(const Error& cause) const {
 
 Future<void> JobClient::wait_for_retry(Error cause, Instant deadline, Duration delay) {
   if (is_closed_ || core_->is_closed()) co_return make_cancellation();
+  if (staging_error_) co_return std::unexpected(*staging_error_);
   if (is_permanent(cause.code)) co_return std::unexpected(std::move(cause));
   const Instant now = core_->get_loop().get_time();
   if (now >= deadline) {

@@ -3,8 +3,10 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "client/raw_client.h"
+#include "import/failed_server_detector.h"
 #include "protocol/import_jobs.h"
 #include "protocol/staging_connections.h"
 
@@ -53,18 +55,24 @@ class JobClient {
 
   const client::RawClient& get_raw_client() const { return client_; }
   // The newest reply of the leader.
-  const std::shared_ptr<const proto::ImportReply>& get_state() const { return state_; }
+  const std::shared_ptr<const proto::ImportReply>& get_state() const { return leader_->reply; }
   // Later steps concern this job, and no longer the newest one with its name.
   void adopt_job(std::uint64_t job_id) { job_id_ = job_id; }
   // Sets the job of `request`, and updates the state.
   Future<void> send_step(proto::ImportRequest::Step step, proto::ImportRequest request = {});
-  // Updates the state, unless it is recent. Fails if the job is aborted.
+  // Updates the state, unless it is recent.
   Future<void> refresh_state();
+  // Like refresh_state for the adopted job, but in the background, so that no file waits for an election.
+  void start_refresh();
+  // Fails if the job is aborted, or if the leader has rejected a background step.
   Result<void> check_job() const;
 
-  // Sets the job and the server of `message`. An error names the server, which is reported as slow if its disk fails.
+  // Sets the job and the server of `message`. An error names the server, which is reported as slow if it keeps failing.
   Future<proto::StagingReply> send_staging_request(std::string server_name, std::shared_ptr<proto::Message> message);
-  Future<void> report_slow_server(std::string server_name);
+  // Sends the report in the background.
+  void report_slow_server(const std::string& server_name);
+  // Fails the pending and later staging requests and retries with the `error` of the first call, and yields it.
+  Future<void> stop_staging(Error error);
   // Each server has a few slots, and the client has a limit on all. `server_names` are ascending.
   Future<void> acquire_slots(std::vector<std::string> server_names);
   void release_slots(const std::vector<std::string>& server_names);
@@ -81,6 +89,17 @@ class JobClient {
     std::deque<Promise<void>> waiters;
   };
 
+  // The replies of background steps update it, and can outlast the client.
+  struct LeaderState {
+    std::shared_ptr<const proto::ImportReply> reply = std::make_shared<proto::ImportReply>();
+    std::uint64_t index = 0;  // Of the commit point that came with `reply`.
+    bool is_refreshing = false;
+    std::optional<Error> refresh_error;
+    std::set<std::string> reported_names;  // Of the reports of slow servers that have no reply yet.
+  };
+
+  // Returns whether the state is no longer recent, and then starts the next interval.
+  bool start_refresh_interval();
   void post_task(const std::function<void(const Result<void>&)>& task);
   Future<void> acquire_slot(Slots& slots, int max_count);
   void release_slot(Slots& slots);
@@ -91,10 +110,11 @@ class JobClient {
   Duration timeout_;
   std::optional<proto::CursorCondition> cursor_condition_;
   std::uint64_t job_id_ = 0;
-  std::shared_ptr<const proto::ImportReply> state_ = std::make_shared<proto::ImportReply>();
-  std::uint64_t state_index_ = 0;  // Of the commit point that came with it.
+  const std::shared_ptr<LeaderState> leader_ = std::make_shared<LeaderState>();
   Instant refresh_time_;
   std::optional<StagingConnections> connections_;
+  FailedServerDetector failed_server_detector_;
+  std::optional<Error> staging_error_;
   std::map<std::string, Slots> server_slots_;
   Slots client_slots_;
   bool is_closed_ = false;

@@ -159,6 +159,7 @@ Future<void> PartImporter::check_range_is_empty() {
   Result<Version> version = plan_.cursor_condition.value_or(proto::CursorCondition()).read_version();
   if (!plan_.cursor_condition) version = co_await client_.get_raw_client().confirm_version();
   CO_RETURN_IF_ERROR(version);
+  std::optional<Instant> deadline;
   for (KeyRange& range : *ranges) {
     while (range.begin < range.end) {
       if (plan_.part_count > 1 && !plan_.replaces_rows) {
@@ -168,7 +169,16 @@ Future<void> PartImporter::check_range_is_empty() {
         if (is_job_active(job) && !job.parts().empty()) co_return {};
       }
       Result<proto::RangeReply> page = co_await client_.get_raw_client().read_page(*version, range, /*limit=*/1);
+      // Only the check under the reservation is binding, and the range has the same rows at all its versions.
+      if (!page && page.error().code == ErrorCode::transaction_too_old && !plan_.cursor_condition) {
+        if (!deadline) deadline = client_.compute_deadline(page.error());
+        CO_RETURN_IF_ERROR(co_await client_.wait_for_retry(page.error(), *deadline, kMinRetryDelay));
+        version = co_await client_.get_raw_client().confirm_version();
+        CO_RETURN_IF_ERROR(version);
+        continue;
+      }
       CO_RETURN_IF_ERROR(page);
+      deadline.reset();
       if (page->row_count() > 0) {
         co_return make_error(ErrorCode::invalid_argument, "the range {} is not empty: it holds the key {}",
                              quote_range(plan_.range), quote_key(ByteReader(page->rows()).read_string()));
@@ -265,8 +275,10 @@ Future<void> PartImporter::stage_file(std::shared_ptr<proto::Message> message) {
     if (result) co_return {};
     // An overloaded server is writing other files.
     if (!deadline || result.error().code == ErrorCode::overloaded) deadline = client_.compute_deadline(result.error());
-    CO_RETURN_IF_ERROR(co_await client_.wait_for_retry(result.error(), *deadline, delay));
-    CO_RETURN_IF_ERROR(co_await client_.refresh_state());
+    client_.start_refresh();
+    if (const Result<void> retry = co_await client_.wait_for_retry(result.error(), *deadline, delay); !retry) {
+      co_return co_await client_.stop_staging(retry.error());
+    }
   }
 }
 
@@ -305,21 +317,19 @@ Future<void> PartImporter::write_file(std::shared_ptr<proto::Message> message, s
   const Instant start_time = client_.get_time();
   Result<proto::StagingReply> reply = co_await client_.send_staging_request(target_names.front(), message);
   CO_RETURN_IF_ERROR(reply);
-  co_return co_await record_delays(std::move(target_names), std::move(*reply), start_time);
+  record_delays(target_names, *reply, start_time);
+  co_return {};
 }
 
-Future<void> PartImporter::record_delays(std::vector<std::string> chain_names, proto::StagingReply reply,
-                                         Instant start_time) {
+void PartImporter::record_delays(std::span<const std::string> chain_names, proto::StagingReply& reply,
+                                 Instant start_time) {
   SlowServerDetector::Delays delays;
   add_transfer_delay(client_.get_time() - start_time, reply);
   for (int index = 0; index < std::min<int>(std::ssize(chain_names), reply.delays_us_size()); ++index) {
     delays[chain_names[index]] = reply.delays_us(index) * 1us;
   }
   const std::optional<std::string> slow_name = slow_server_detector_.add_file(delays, client_.get_time());
-  if (!slow_name) co_return {};
-  // After a failure the import continues with that server, and the next window reports it again.
-  std::ignore = co_await client_.report_slow_server(*slow_name);
-  co_return {};
+  if (slow_name) client_.report_slow_server(*slow_name);
 }
 
 Future<PartImporter::Status> PartImporter::finish_part(RowTotals totals) {

@@ -43,7 +43,7 @@ class PartImporter {
   // Reserves and places the range, or resumes the job with the plan's name.
   Future<Status> begin_part();
   // Makes the packed `rows` durable on every replica. Their keys ascend. `run_number` is unique in the part, and below
-  // 2^48. Calls may overlap, and have copied `rows` when they return.
+  // 2^48. Calls may overlap, and have copied `rows` when they return. The first that gives up ends all others.
   Future<RowTotals> stage_sorted_run(std::uint64_t run_number, std::string_view rows);
   // `totals` is the sum of all sorted runs.
   Future<Status> finish_part(RowTotals totals);
@@ -61,7 +61,7 @@ class PartImporter {
   Future<void> reserve_range();
   Future<void> check_range_is_empty();
   Future<void> register_part();
-  Future<void> record_delays(std::vector<std::string> chain_names, proto::StagingReply reply, Instant start_time);
+  void record_delays(std::span<const std::string> chain_names, proto::StagingReply& reply, Instant start_time);
   Future<Status> record_totals(RowTotals totals);
   Future<proto::ImportJob> send_abort(std::string reason);
   Future<void> stage_file(std::shared_ptr<proto::Message> message);

@@ -32,13 +32,18 @@ Future<proto::StagingReply> send_in_slot(JobClient& client, std::string name, st
   co_return reply;
 }
 
+// Asks every server, because the others' replies show that a failure is that of one server.
 Future<void> count_rows(JobClient& client, const proto::ImportShard& shard, ShardProgress& progress) {
+  Result<void> result;
   for (const std::string& name : shard.servers()) {
     auto reply = co_await send_in_slot(client, name, create_request(proto::StagingRequest::COUNT, shard));
-    CO_RETURN_IF_ERROR(reply);
-    progress.totals = std::max(progress.totals, progress.server_totals.emplace_back(decode_totals(reply->totals())));
+    if (reply) {
+      progress.totals = std::max(progress.totals, progress.server_totals.emplace_back(decode_totals(reply->totals())));
+    } else if (result) {
+      result = std::unexpected(std::move(reply.error()));
+    }
   }
-  co_return {};
+  co_return result;
 }
 
 // Each server may have missed other files, if they were absent in turn.

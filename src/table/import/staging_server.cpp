@@ -20,6 +20,9 @@ constexpr Duration kStallTimeout = 60s;
 // An importer continues without a server on which one disk operation takes this long.
 constexpr Duration kDiskTimeout = 10s;
 constexpr Duration kDiskCheckInterval = 1s;
+// The sender of a WRITE cannot tell which server of the chain has failed. That one therefore refuses all requests for
+// this duration, which exceeds the delay of a retry.
+constexpr Duration kWriteErrorDuration = 3s;
 constexpr std::size_t kCallOverheadBytes = 4096;
 
 Result<const proto::ImportJob*> find_active_job(const ShardView& view, std::uint64_t job_id) {
@@ -98,6 +101,7 @@ Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role r
   if (request.server_name() != server_name_)
     return make_error(ErrorCode::unavailable, "its address belongs to {}", server_name_);
   RETURN_IF_ERROR(check_disk_progress());
+  if (write_error_ && loop_.get_time() < write_error_time_ + kWriteErrorDuration) return std::unexpected(*write_error_);
   if (queued_bytes_ > kMaxQueuedBytes)
     return make_error(ErrorCode::overloaded, "it has {} bytes to stage", queued_bytes_);
   const ShardViewPtr view = state_.view.get_value();
@@ -147,6 +151,11 @@ void StagingServer::post_call(const std::shared_ptr<Call>& call) {
     loop_.post([this, call, &queue, reply = execute_request(call->message->staging_request())] {
       std::erase(queue.calls, call);
       queue.progress_time = loop_.get_time();
+      if (!reply && reply.error().code == ErrorCode::io_error &&
+          call->message->staging_request().kind() == Request::WRITE) {
+        write_error_ = reply.error();
+        write_error_time_ = loop_.get_time();
+      }
       call->delays_us.front() = (loop_.get_time() - call->arrival_time) / 1us;
       complete_step(*call, reply);
     });

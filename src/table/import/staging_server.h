@@ -60,6 +60,8 @@ class StagingServer {
   ChannelServer server_;
   std::unique_ptr<Timer> stall_timer_;  // Runs while disk_queues_ has calls.
   std::vector<DiskQueue> disk_queues_;  // Of each write loop, and then of the sealer's.
+  std::optional<Error> write_error_;    // The last io_error of a WRITE on this disk.
+  Instant write_error_time_;
   std::size_t call_count_ = 0;
   std::size_t queued_bytes_ = 0;
   // The files that may arrive or are being written, and when each loses that slot.

@@ -112,6 +112,7 @@ Result<void> SimulatedCluster::inject_row_fault(Machine& table, RowStoreOperatio
     return make_error(ErrorCode::io_error, "staged files: input/output error");
   }
   if (operation == RowStoreOperation::write_staged_file) {
+    if (table.row_faults.fails_staged_writes) return make_error(ErrorCode::io_error, "staged files: write failed");
     if (!table.row_faults.lacks_staging_space) return {};
     return make_error(ErrorCode::out_of_space, "staged files: no space left on device");
   }

@@ -20,6 +20,7 @@ struct RowFaults {
   int io_error_count = 0;
   bool fails_next_staged_listing = false;
   bool lacks_staging_space = false;
+  bool fails_staged_writes = false;  // With `io_error`.
   // Every operation returns `corruption` until the store is erased.
   bool is_corrupt = false;
 };

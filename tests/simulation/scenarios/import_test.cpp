@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "common/test_hooks.h"
 #include "import/part_importer.h"
 #include "protocol/rows.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -68,6 +69,27 @@ class ImportTest : public Scenario {
     Future<Version> version = importers_.front().publish_job([](std::string_view /*reason*/) {});
     wait_until([&] { return *is_held; });
     return version;
+  }
+
+  // Holds the import steps on their way to a node, as if there were no leader.
+  void hold_steps() {
+    intercept_frames(FrameAction::postpone, [](const SimulatedFrame& frame) {
+      return frame.service == Service::client && frame.decode_message().commit_request().admin().has_import_step();
+    });
+  }
+
+  Future<RowTotals> stage_row(int run_number) {
+    std::string rows;
+    append_row(rows, format_key(run_number), "imported");
+    return importers_.front().stage_sorted_run(run_number, rows);
+  }
+
+  // The other machines still reach `table`.
+  void disconnect_importers(const Machine& table) {
+    intercept_frames(FrameAction::reset, [this, address = table.address](const SimulatedFrame& frame) {
+      return frame.service == Service::staging && frame.target_address == address &&
+             std::ranges::count(get_cluster().get_tables(), frame.source_address, &Machine::address) == 0;
+    });
   }
 
   void TearDown() override {
@@ -318,6 +340,111 @@ TEST_F(ImportTest, WaitsWhileAllDisksHang) {
   require_value(wait_for(std::move(part)));
   require_value(publish_job());
   EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, ContinuesWithoutReplicaWhoseWritesFail) {
+  begin_parts(3, 1);
+  get_table(0).row_faults.fails_staged_writes = true;
+  require_value(wait_for(stage_part(0)));
+  require_value(publish_job());
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, PublishesWithoutReplicaThatCannotStoreCopiedFiles) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_part(0)));
+  get_table(0).rows.staged_files.clear();
+  get_table(0).row_faults.fails_staged_writes = true;
+  require_value(publish_job());
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, ContinuesWithoutReplicaThatOnlyImporterCannotReach) {
+  begin_parts(3, 1);
+  disconnect_importers(get_table(0));
+  require_value(wait_for(stage_part(0)));
+  require_value(publish_job());
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, PublishesWithoutReplicaThatOnlyImporterCannotReach) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_part(0)));
+  disconnect_importers(get_table(0));
+  require_value(publish_job());
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, KeepsAllReplicasAfterImporterHasReachedNone) {
+  begin_parts(3, 1);
+  for (const Machine& table : get_cluster().get_tables()) disconnect_importers(table);
+  Future<void> part = stage_part(0);
+  run_for(15s);
+  release_frames();
+  require_value(wait_for(std::move(part)));
+  for (const Machine& table : get_cluster().get_tables()) EXPECT_EQ(table.rows.staged_files.size(), 1);
+  require_value(publish_job());
+}
+
+TEST_F(ImportTest, RefusedFileIsStagedWhileLeaderDoesNotAnswer) {
+  begin_parts(3, 1, /*timeout=*/5s);
+  hold_steps();
+  get_table(0).row_faults.lacks_staging_space = true;
+  Future<RowTotals> file = stage_row(0);
+  run_for(1s);
+  get_table(0).row_faults.lacks_staging_space = false;
+  const RowTotals totals = require_value(wait_for(std::move(file)));
+  run_for(6s);
+  release_frames();
+  require_value(wait_for(importers_.front().finish_part(totals)));
+  require_value(publish_job());
+  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
+}
+
+TEST_F(ImportTest, ReportOfSlowReplicaDelaysNoFileWhileLeaderDoesNotAnswer) {
+  begin_parts(3, 1, /*timeout=*/60s);
+  hold_steps();
+  get_table(0).disk.get_faults().sync_latency = {.minimum = 500ms, .maximum = 500ms};
+  for (int run_number = 0; run_number < 30; ++run_number) {
+    const Duration start_time = get_time();
+    require_value(wait_for(stage_row(run_number)));
+    ASSERT_LT(get_time() - start_time, 5s);
+  }
+  release_frames();
+  wait_until([&] { return probe_counts["import_slow_server_reported"] > 0; });
+  require_value(wait_for(importers_.front().abort_job("the test has ended it")));
+}
+
+TEST_F(ImportTest, FirstFailedFileEndsAllOthers) {
+  begin_parts(3, 1, /*timeout=*/10s);
+  for (Machine& table : get_cluster().get_tables()) table.row_faults.lacks_staging_space = true;
+  Future<RowTotals> first_file = stage_row(0);
+  run_for(9s);
+  Future<RowTotals> second_file = stage_row(1);
+  EXPECT_EQ(get_result_name(wait_for(std::move(first_file))), "timeout");
+  const Duration failure_time = get_time();
+  EXPECT_EQ(get_result_name(wait_for(std::move(second_file))), "timeout");
+  EXPECT_LT(get_time() - failure_time, 2s);
+  require_value(wait_for(importers_.front().abort_job("the test has ended it")));
+}
+
+TEST_F(ImportTest, EmptinessCheckOutlastsVersionRetention) {
+  ClusterOptions options = get_default_options();
+  options.table.shard.version_retention = options.table.shard.pin_duration = 500ms;
+  start_cluster(options);
+  database_ = connect_client(get_follower());
+  intercept_frames(FrameAction::postpone, [](const SimulatedFrame& frame) {
+    const proto::ReadRequest read =
+        frame.service == Service::client ? frame.decode_message().read_request() : proto::ReadRequest();
+    return read.ranges_size() == 1 && read.ranges(0).begin() == "p/";
+  });
+  const ImportPlan plan{.job_name = "job", .range = get_prefix_range("p/")};
+  auto status = importers_.emplace_back(*database_, plan, 20s).begin_part();
+  run_for(8s);
+  release_frames();
+  require_value(wait_for(std::move(status)));
+  require_value(wait_for(stage_part(0)));
+  require_value(publish_job());
 }
 
 TEST_F(ImportTest, KeepsReplicasThatAreEquallySlow) {
