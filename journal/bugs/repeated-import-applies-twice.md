@@ -16,3 +16,6 @@ A tester of this fix found that a repeated empty part still began a second job, 
 
 That limit is open, with the expected failure `ExpectedFailureRecognizesPartAfterManyLaterImports`. The topology travels in one frame, so no list or filter in it can recognize
 unboundedly many inputs without refusing new ones. A fix has to store each digest as a system row in the publication's commit, and let the leader load it for a `QUERY`. That was not attempted.
+
+For the same reason, a backup lacks the list, so a restored cluster recognizes no earlier import: the expected failure `test_restored_cluster_recognizes_repeated_import`. By inspection, a promoted standby is the same.
+System rows would fix both.

@@ -116,6 +116,13 @@ Future<void> PartImporter::reserve_range() {
   if (state->has_job() && is_job_active(state->job())) co_return {};
   if (!plan_.replaces_rows) {
     const std::optional<proto::PublishedPart> published = find_published_part(*state, digest);
+    if (published && state->replacement_version() != 0) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "import job {} published this input at version {}, and another import at version {} has "
+                           "replaced its rows; nothing was changed. To import it a second time, clear the prefix and "
+                           "pass another --job",
+                           quote_key(plan_.job_name), published->version(), state->replacement_version());
+    }
     // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
     const Result<void> emptiness = co_await check_range_is_empty();
     if (published && !emptiness && emptiness.error().code == ErrorCode::invalid_argument) {

@@ -145,6 +145,9 @@ proto::PublishedPart describe_published_part(const proto::ImportJob& job, const 
   published.set_job_id(job.id());
   published.set_version(job.version());
   published.set_row_count(part.totals().row_count());
+  std::string bounds;
+  for (const std::string* bound : {&job.begin(), &job.end()}) append_string(bounds, *bound);
+  published.set_range_digest(XXH3_64bits(bounds.data(), bounds.size()));
   return published;
 }
 

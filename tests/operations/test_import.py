@@ -178,6 +178,33 @@ def test_repetition_changes_nothing_after_rows_are_consumed(cluster, tmp_path, l
     assert read_prefix(cluster, prefix.encode()) == sorted(rows)
 
 
+@pytest.mark.parametrize("job_options", [[], ["--job", "replacement"]])
+def test_repetition_fails_after_prefix_is_imported_again(cluster, tmp_path, job_options):
+    prefix = f"replaced-{len(job_options)}/"
+    key = prefix.encode() + b"row"
+    first_command = ["import", "--prefix", prefix, write_file(tmp_path / "first", [(key, b"first")])]
+    second_command = ["import", "--prefix", prefix, write_file(tmp_path / "second", [(key, b"second")]), *job_options]
+    require_success(cluster, *first_command)
+    require_success(cluster, "clear", key.decode())
+    version = require_success(cluster, *second_command)["version"]
+
+    assert f"another import at version {version}" in require_failure(cluster, *first_command)
+    assert require_success(cluster, *second_command)["version"] == version
+    assert read_prefix(cluster, prefix.encode()) == [(key, b"second")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup lacks the list of published parts")
+def test_restored_cluster_recognizes_repeated_import(start_cluster, tmp_path):
+    source, target = start_cluster(), start_cluster()
+    command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", [(b"gifts/row", b"sword")])]
+    require_success(source, *command)
+    require_success(source, "clear", "gifts/row")
+    require_success(source, "backup", tmp_path / "backup")
+    require_success(target, "restore", tmp_path / "backup")
+    subprocess.run(target.build_command(*command), capture_output=True)
+    assert read_prefix(target, b"gifts/") == []
+
+
 def test_repeated_empty_part_begins_no_second_import(cluster, tmp_path):
     parts = [[], [(b"twice/row", b"")]]
     options = ["import", "--prefix", "twice/", "--job", "twice", "--part"]

@@ -226,6 +226,12 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     const auto published = std::ranges::find(
         topology.published_parts(), compute_part_digest(request.job(), request.part()), &proto::PublishedPart::digest);
     if (published != topology.published_parts().end()) *reply.mutable_published_part() = *published;
+    for (auto later = published; later != topology.published_parts().end(); ++later) {
+      if (later->job_id() != published->job_id() && later->range_digest() == published->range_digest() &&
+          later->row_count() > 0) {
+        reply.set_replacement_version(later->version());
+      }
+    }
   }
   const proto::ImportJob* job = find_requested_job(topology, request);
   if (job) *reply.mutable_job() = *job;
