@@ -18,6 +18,9 @@ On real processes, 0.3.0 left a refill missing and skipped three writes to it. A
 The first version matched the rows against the totals of any shard of the import, and so had to refuse an empty shard beside one with rows. A model acting as tester showed that with 0.3.0
 (model-labelled). The totals are now selected by the topology of the publication.
 
+That tester also restarted a server between its recovery and its flush. The others had copied a first page by then, so no replica could verify its rows any more. The recovery is now flushed
+before any reader sees it (`ServesRefillOnlyOnceItIsDurable`). Losing that server's disk before the others have finished their copies would still leave the shard unreadable, by reading.
+
 **Cost.** Such a server reads the retained log and the shard once after each start. Not measured.
 
 **Limits.** The shard stays missing if over 1 GiB of writes followed the refill. Its rows and writes are kept. A forced drain of its

@@ -257,6 +257,7 @@ Result<void> ShardWriter::install_range(CopiedRange copy) {
                                    copy.merge_begin);
   has_unwritten_ranges_ = true;
   RETURN_IF_ERROR(write_entries());
+  if (copy.needs_flush) RETURN_IF_ERROR(view_.store->flush_writes());
   publish_view();
   return {};
 }

@@ -20,6 +20,7 @@ struct CopiedRange {
   std::vector<VersionedMutations> changes;
   std::span<const LogRecordPtr> later_records;  // All that were applied after `changes`.
   std::string_view merge_begin;                 // As in AvailableRanges::add_range.
+  bool needs_flush = false;                     // Before any reader sees the range.
 };
 
 // Makes every change to one open store, and publishes it to the readers. Runs on the apply loop.

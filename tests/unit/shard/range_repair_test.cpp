@@ -326,7 +326,7 @@ class MissingRefillTest : public RangeRepairTest {
   }
 
   // Gives the replicas the state that release 0.3.0 left, with the first `row_count` rows of the refill.
-  void upgrade_replicas(int row_count) {
+  void upgrade_replicas(int row_count, Duration run_duration = 5s) {
     AvailableRanges distrusted;
     distrusted.fill_range({"k700", "n"});
     for (const char name : {'a', 'b', 'c'}) {
@@ -337,7 +337,7 @@ class MissingRefillTest : public RangeRepairTest {
         disk.metadata.pop_back();
       });
     }
-    cluster.run_commits(5s);
+    cluster.run_commits(run_duration);
     ASSERT_EQ(has_stored_value('a', "k600"), row_count > 100);
     ASSERT_FALSE(cluster.read_routed(request_keys({"k100"})).has_error());
   }
@@ -352,6 +352,15 @@ TEST_F(MissingRefillTest, ServesRefillThatEarlierReleaseLeftMissing) {
   upgrade_replicas(kRowCount - 500);
   ASSERT_TRUE(is_refill_readable());
   expect_intact_replicas(kRowCount - 19);
+}
+
+TEST_F(MissingRefillTest, ServesRefillOnlyOnceItIsDurable) {
+  upgrade_replicas(kRowCount - 500, /*run_duration=*/10ms);
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  for (int count = 0; count < 500 && cluster.read_direct('a', request_keys({"k600"})).has_error(); ++count) {
+    cluster.scheduler.run_for(10ms);
+  }
+  EXPECT_NE(find_stored_value('a', "k600"), value_);
 }
 
 TEST_F(MissingRefillTest, ServesNoRefillThatDiffersFromItsPublication) {

@@ -88,12 +88,14 @@ Result<bool> RefillRecovery::advance_recovery() {
   if (published_totals_ != stored_totals_) return true;
   LOG_WARNING("the missing range {} holds the rows of its import; replaying {} bytes of later writes",
               quote_range(range_), later_mutations_.size());
-  // The versions of those writes may be below the GC watermark.
+  // The versions of those writes may be below the GC watermark. A replica that copies a part of the result can no
+  // longer verify its own rows, so a restart must not lose it.
   const Version version = writer_.get_position().point.version;
   RETURN_IF_ERROR(writer_.install_range({.range = range_,
                                          .base_version = version,
                                          .changes = {{version, later_mutations_}},
-                                         .merge_begin = range_.begin}));
+                                         .merge_begin = range_.begin,
+                                         .needs_flush = true}));
   return true;
 }
 
