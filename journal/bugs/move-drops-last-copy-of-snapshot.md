@@ -15,3 +15,10 @@ The loss came from the leader, which ended a move once the target held the reten
 **Test.** `ConcurrentCopyTest.LastReplicaWithOpenSnapshotStaysIfCopyOmitsThatVersion`.
 
 **Cost.** Such a drain waits for the snapshot. A replica that stays down until it is replaced still takes its versions with it.
+
+**Found in the review** by a model acting as tester, on real processes (model-labelled).
+
+1. A late report or a pause of the source ended the move. A source without a report may now hold any version, until it is dead or its disk is declared lost
+   (`SilentReplicaWithOpenSnapshotStaysUntilItIsDead`).
+2. A regression: an import waits for the moves of its shards, and so waited for the snapshot. The shards of an import are now exempt, so such a snapshot can lose those keys
+   (`OpenSnapshotDoesNotHoldMoveOfImportedShard`). That the import also ignored its `--timeout` meanwhile was not traced.

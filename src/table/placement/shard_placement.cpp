@@ -4,6 +4,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/import_jobs.h"
 #include "table/placement/name_list.h"
 #include "table/placement/shard_balancing.h"
 #include "table/placement/shard_repair.h"
@@ -53,10 +54,8 @@ class ShardMoves {
       const std::string source = std::ranges::min(shard_.outgoing(), {}, [&](const std::string& name) {
         return std::pair(!adds_domain && domains.count_servers(domains_.get_domain(name)) == 1, rank_replica(name));
       });
-      if (!view_.is_down(source) &&
-          (!view_.find_report(target, index_)->has_full_history() || holds_last_snapshot_copy(source, target))) {
-        return;
-      }
+      if (!view_.is_down(source) && !view_.find_report(target, index_)->has_full_history()) return;
+      if (may_hold_last_snapshot_copy(source, target)) return;
       count_probe(view_.is_down(source) || !view_.get_server(source).is_connected ? "shard_replica_rebuilt"
                                                                                   : "shard_replica_moved");
       LOG_INFO("shard {} has moved from {} to {}", quote_key(shard_.begin()), source, target);
@@ -68,13 +67,18 @@ class ShardMoves {
   }
 
  private:
-  // A copy omits the versions of a source that does not reply to it, although the leader may reach that source.
-  bool holds_last_snapshot_copy(const std::string& source, const std::string& target) const {
+  // A copy omits the versions of a source that does not reply to it, and that source may only be paused or cut off.
+  bool may_hold_last_snapshot_copy(const std::string& source, const std::string& target) const {
+    // An import waits for the moves of its shards, and must not wait for a snapshot.
+    if (view_.is_dead(source) || find_server(*view_.topology, source)->is_disk_lost() ||
+        is_shard_reserved(*view_.topology, index_)) {
+      return false;
+    }
     const auto find_oldest_version = [this](const std::string& name) {
       const proto::ShardReport* report = view_.find_report(name, index_);
       return report && report->readable_from() != 0 ? report->readable_from() : ~Version{0};
     };
-    const Version source_version = find_oldest_version(source);
+    const Version source_version = view_.find_report(source, index_) ? find_oldest_version(source) : 0;
     Version other_version = find_oldest_version(target);
     for (const std::string& name : shard_.replicas()) {
       if (name != source) other_version = std::min(other_version, find_oldest_version(name));

@@ -76,6 +76,34 @@ TEST_F(ConcurrentCopyTest, LastReplicaWithOpenSnapshotStaysIfCopyOmitsThatVersio
   }
 }
 
+TEST_F(ConcurrentCopyTest, SilentReplicaWithOpenSnapshotStaysUntilItIsDead) {
+  ModelCluster model(4);
+  for (const char* name : {"t1", "t2", "t3"}) model.servers[name].oldest_version = 9;
+  model.servers["t2"].pinned_version = 5;
+  ASSERT_TRUE(model.drain_server("t0"));
+  model.servers["t0"].outage_duration = 22s;
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Contains("t0"));
+  model.servers["t0"].outage_duration = 60s;
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
+}
+
+TEST_F(ConcurrentCopyTest, OpenSnapshotDoesNotHoldMoveOfImportedShard) {
+  ModelCluster model(4);
+  for (const char* name : {"t1", "t2", "t3"}) model.servers[name].oldest_version = 9;
+  model.servers["t2"].pinned_version = 5;
+  ASSERT_TRUE(model.drain_server("t0"));
+  model.run_until_stable();
+  proto::ImportJob& job = *model.topology.add_imports();
+  job.set_id(1);
+  job.set_name("job");
+  job.set_end(std::string(kKeySpaceEnd));
+  job.set_part_count(1);
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
+}
+
 TEST_F(ConcurrentCopyTest, StoppedReplicaDoesNotCountAsHolderOfHistory) {
   for (auto& [name, server] : cluster.servers) server.has_durable_copies = true;
   for (const char* name : {"t0", "t1"}) ASSERT_TRUE(cluster.drain_server(name));
