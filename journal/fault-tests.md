@@ -542,12 +542,12 @@ Each test ran against the servers, commands and Python package of 0.3.0 (6a666fe
 
 | Test | Mixes | Compares | Finds in 0.3.0 | Runs that failed there |
 | --- | --- | --- | --- | --- |
-| `repair` | Block damage, scrubs beside writes, imports, a prefix restore, restarts, erased rows | Each replica and the client, at two open snapshots and the newest version | [A scan omits 500 imported rows](bugs/repair-hides-imported-rows.md) | 3 of 4 |
-| `log_damage` | A damaged record, a scrub, another member's lost disk and a restart, for each member in turn | That commits continue, the whole change feed, and the rows | [Commits stop](bugs/old-log-damage-stays-unrepaired.md) | 3 of 3 |
-| `purge` | Overlapping purges, imports, a damaged block and staged file, restarts | Every file for the erased values, and all other rows | [A staged file keeps the value](bugs/purge-skips-unreadable-files.md) | 3 of 3 |
-| `archive` | The writer and a follower, their restarts, imports, a prefix restore, a deleted file, block damage, elections | The archive at several versions, each state that the standby serves, the promoted and a restored cluster | [`ready` although a file is missing](bugs/writer-reports-false-success.md) | 2 of 2; with seed 2 a later wait timed out instead |
-| `lost_ranges` | An import, a repair, a prefix restore, restarts, a lost shard, its refill | `range_lost` or the right value during the loss, and all rows afterwards | [The refill deletes restored rows](bugs/forced-refill-deletes-restored-prefix.md) | 3 of 3 |
-| `queues` | Failing handlers, reused IDs, replaced and cancelled timers, closed consumers, restarts | One effect of each message, and the attempts of each dead letter | [Dead letters are never delivered](bugs/dead-letters-with-one-id-were-deleted.md) | 5 of 5 |
+| `repair` | Block damage, scrubs beside writes, imports, a prefix restore, restarts, erased rows | Each replica and the client, at two open snapshots and the newest version | [A scan omits 500 imported rows](bugs/repair-hides-imported-rows.md) | 3 of 5 |
+| `log_damage` | A damaged record, a scrub, another member's lost disk and a restart, for each member in turn | That commits continue, the whole change feed, and the rows | [Commits stop](bugs/old-log-damage-stays-unrepaired.md) | 4 of 4 |
+| `purge` | Overlapping purges, imports, a damaged block and staged file, restarts | Every file for the erased values, and all other rows | [A staged file keeps the value](bugs/purge-skips-unreadable-files.md) | 4 of 4 |
+| `archive` | The writer and a follower, their restarts, imports, a prefix restore, a deleted file, block damage, elections | The archive at several versions, each state that the standby serves, the promoted and a restored cluster | [`ready` although a file is missing](bugs/writer-reports-false-success.md) | 3 of 3; with seed 2 a later wait timed out instead |
+| `lost_ranges` | An import, a repair, a prefix restore, restarts, a lost shard, its refill | `range_lost` or the right value during the loss, and all rows afterwards | [The refill deletes restored rows](bugs/forced-refill-deletes-restored-prefix.md) | 4 of 4 |
+| `queues` | Failing handlers, reused IDs, replaced and cancelled timers, closed consumers, restarts | One effect of each message, and the attempts of each dead letter | [Dead letters are never delivered](bugs/dead-letters-with-one-id-were-deleted.md) | 6 of 6 |
 
 With seed 1, each passed 8 of 8 runs on a machine with a load average near 100, mostly in 3 to 25 s.
 
@@ -556,7 +556,12 @@ With seed 1, each passed 8 of 8 runs on a machine with a load average near 100, 
 | The archive lacked the model's last version at `ready`. | A commit without user rows had followed it, and the writer copied the rows at that later version. | It compares the newest version. |
 | A repaired replica refused an open snapshot for 300 s, in 3 runs. | The damaged file was also a part of its history, which it then discarded. The other replicas hold that version. | A replica must serve the newest version, and the cluster each snapshot. |
 | `purge` took 70 to 80 s in about one run of 20. | A snapshot that is open for 100 ms pins its version for 60 s, also after its close. A pause of 0.5 s in it gave 83 s. | It reads in a transaction while purges run. |
+| A scrub was incomplete, with seed 9 of `lost_ranges`. | Inferred from the logs: three shards moved during it. | It is repeated until it is complete. Rows that differ now fail the test. |
+| A read of the standby cluster failed with `transaction_too_old`. | Its first load ended between the snapshot and the read. | It is repeated. |
 | The writer ran out of keys. | It deletes more rows than it creates. | It starts with 3,000. |
+
+Seed 7 of `archive` met a bug of the product: a first load cannot continue after its version has lost a file. A tester had found it too, and
+the README lists it. The test now starts its faults after that load.
 
 They do not cover power loss, partitions, S3, TLS, the refill of a lost range from an archive, or queues together with file damage or restores.
 `chaos` opens owner leases, but no run has shown that it catches a bug in them.

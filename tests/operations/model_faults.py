@@ -4,12 +4,14 @@ import contextlib
 import os
 import pathlib
 
+from local_cluster import wait_until
 from row_model import TIMEOUT, UNIQUE_VALUE_BYTES
-from test_backup import require_success
+from test_backup import run_command
 
 SMALL_BUFFERS = ("--table-arg=--write-buffer-mib=1", "--table-arg=--row-cache-mib=2", "--table-arg=--read-threads=2")
 ROW_FILES = "rows/newest/*.sst"
 LOG_FILES = "log/segment-*"
+UNAVAILABLE_EXIT_CODE = 4
 
 
 def damage_value(table, pattern, value):
@@ -31,7 +33,14 @@ def wait_for_recovery(cluster):
 
 
 def scrub_cluster(cluster):
-    require_success(cluster, "scrub", "--timeout", TIMEOUT)
+    """A scrub is incomplete if a shard moves during it. Differing rows fail, since their repair would hide a bug."""
+
+    def is_scrub_complete():
+        exit_code, report = run_command(cluster, "scrub", "--timeout", TIMEOUT)
+        assert exit_code in (0, UNAVAILABLE_EXIT_CODE) and not report.get("divergent_range_count"), str(report)
+        return exit_code == 0
+
+    wait_until(is_scrub_complete, "a complete scrub", TIMEOUT)
     wait_for_recovery(cluster)
 
 
