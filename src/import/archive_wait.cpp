@@ -2,6 +2,7 @@
 
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "import/job_client.h"
 
@@ -15,12 +16,12 @@ Result<void> poll_archives(const client::RawClient& client, Version version, con
   // Of the writers that have run since `version` and not copied it, the last times at which they were working.
   std::map<std::uint64_t, Instant> working_times;
   std::set<std::uint64_t> complete_ids;
+  std::set<std::uint64_t> awaited_ids;  // Of the previous poll.
   for (Instant progress_time = std::chrono::steady_clock::now() + 1s;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<proto::ImportReply> reply = query_imports(client).wait();
     RETURN_IF_ERROR(reply);
     const Instant now = std::chrono::steady_clock::now();
     std::map<std::uint64_t, std::string> states;  // Of the awaited writers.
-    for (const auto& [id, time] : working_times) states[id] = "has stopped";
     for (const proto::ArchiveReport& report : reply->archive_reports()) {
       const std::uint64_t id = report.archive_id();
       if (report.max_version() >= version || report.is_one_time()) complete_ids.insert(id);
@@ -35,8 +36,16 @@ Result<void> poll_archives(const client::RawClient& client, Version version, con
       }
     }
     std::erase_if(states, [&](const auto& entry) { return complete_ids.contains(entry.first); });
+    for (const std::uint64_t id : std::exchange(awaited_ids, {})) {
+      if (states.contains(id) || complete_ids.contains(id)) continue;
+      working_times.erase(id);
+      options.report_progress(
+          fmt::format("the writer of archive {:016x} is not archiving commits, so it may lack the rows of version {}",
+                      id, version));
+    }
     if (states.empty()) return {};
     for (const auto& [id, state] : states) {
+      awaited_ids.insert(id);
       const std::string text = fmt::format("the writer of archive {:016x} {}", id, state);
       if (const auto time = working_times.find(id);
           time != working_times.end() && now >= time->second + options.request_timeout) {
@@ -69,7 +78,8 @@ Result<void> send_archive_report(const client::RawClient& client, proto::Archive
 Result<void> wait_for_archives(const Database& database, Version version, const TransferOptions& options) {
   const Result<void> result = poll_archives({database, options.request_timeout}, version, options);
   if (result) return {};
-  return make_error(result.error().code,
+  // The codes of a rejected or refused request would suggest that the commit did not take effect.
+  return make_error(ErrorCode::io_error,
                     "the cluster serves the rows from version {} on, but they may not be archived: {}. Keep their "
                     "source until `restore --verify-only` lists that version or a later one",
                     version, result.error().message);

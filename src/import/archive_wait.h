@@ -11,8 +11,9 @@ namespace tillerkv {
 // Needs the admin role. A leader of release 0.3.0 ignores the report.
 Result<void> send_archive_report(const client::RawClient& client, proto::ArchiveReport report);
 
-// Waits until all keys are restorable at `version` or later, from each archive whose writer has run since that commit.
-// Fails once such a writer has been absent, or unable to copy rows, for options.request_timeout.
+// Waits until all keys are restorable at `version` or later, from each archive whose writer is archiving commits.
+// Fails with io_error once such a writer has been unable to copy rows, or no leader has answered, for
+// options.request_timeout.
 Result<void> wait_for_archives(const Database& database, Version version, const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -24,7 +24,7 @@ from process_support import BINARY, find_base_port
 from restore_support import start_slow_restore
 from s3_stub import start_s3_stub
 from test_archive import commit_rows, get_metric
-from test_backup import read_rows, require_failure, require_success
+from test_backup import read_rows, require_failure, require_success, run_command
 from test_import import write_file
 from test_standby_cluster import start_follower, wait_until_replayed
 
@@ -246,6 +246,27 @@ def test_acknowledged_prefix_restore_is_restorable(start_cluster, tmp_path):
     assert scan_backup(target, "--version", version) == rows
 
 
+@pytest.mark.parametrize("fault", ["killed_writer", "hung_target"])
+def test_import_succeeds_if_the_writer_archives_no_commits(start_cluster, store, tmp_path, fault):
+    cluster, target = start_cluster(), "s3://bucket/archive"
+    rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(40)]
+    command = cluster.build_command("import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+    with start_archiver(cluster, target, "--max-mib-per-second", 1) as writer:
+        if fault == "hung_target":
+            store.is_answering.clear()
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                if fault == "killed_writer":
+                    assert any("is copying rows" in line for line in process.stderr)
+                    writer.kill()
+                process.communicate(timeout=200)
+                assert process.returncode == 0
+            finally:
+                process.kill()
+                writer.kill()
+    assert read_rows(cluster) == rows
+
+
 def test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     rows = [(b"catalog/%02d" % index, random.randbytes(250_000).hex().encode()) for index in range(12)]
@@ -253,7 +274,8 @@ def test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it(star
     with start_archiver(cluster, target) as writer:
         # The limit lets the writer store the log, and no file of the imported rows.
         resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (2_000_000, resource.RLIM_INFINITY))
-        assert "may not be archived" in require_failure(cluster, *command, "--timeout", 20)
+        exit_code, result = run_command(cluster, *command, "--timeout", 20)
+        assert exit_code == 3 and "may not be archived" in result["error"]["message"]
         assert read_rows(cluster) == rows
         resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
         version = require_success(cluster, *command)["version"]

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kFlushInterval = 500ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kReportInterval = 250ms;
+// A writer whose target hangs archives no commit, so it stops reporting, and imports do not wait for it. Unlike a
+// duration, this count excludes a pause of the process.
+constexpr std::int64_t kMaxReportsPerFlush = 20s / kReportInterval;
 constexpr Duration kFullBufferDelay = 5ms;
 constexpr Duration kRetryDelay = 1s;
 // No later version is restorable while the writer waits for a version that no replica may hold.
@@ -103,6 +106,7 @@ Result<bool> ContinuousBackup::flush_log() {
   Result<std::optional<LogInterval>> skipped = receiver_.flush_buffer();
   if (!skipped) stop_tasks(skipped.error());
   RETURN_IF_ERROR(skipped);
+  reports_since_flush_ = 0;
   if (const std::optional<LogInterval>& versions = *skipped) {
     options_.report_progress(fmt::format(
         "the archive has a gap: the cluster's log no longer holds versions {} to {}; copying all rows again",
@@ -125,6 +129,7 @@ void ContinuousBackup::update_progress() {
 }
 
 Result<bool> ContinuousBackup::report_to_leader() {
+  if (++reports_since_flush_ > kMaxReportsPerFlush) return false;
   const Result<ClusterHistory> history = writer_.get_history_guard().confirm_history(client_);
   RETURN_IF_ERROR(history);
   proto::ArchiveReport report;

@@ -54,6 +54,7 @@ class ContinuousBackup {
   LogReceiver receiver_;
   std::unique_ptr<VersionPin> import_pin_;
   std::atomic<bool> is_pinning_ = false;
+  std::atomic<std::int64_t> reports_since_flush_ = 0;
   bool may_have_orphans_ = true;
   Instant next_planning_time_;
   std::atomic<bool> has_checked_files_ = false;
