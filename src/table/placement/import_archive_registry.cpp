@@ -1,8 +1,17 @@
 #include "table/placement/import_archive_registry.h"
 
+#include <utility>
+
 #include "protocol/cluster_version.h"
 
 namespace tillerkv {
+
+void ArchiveRegistry::discount_pause(Instant now) {
+  const Duration pause = now - std::exchange(call_time_, now) - kMaxCallInterval;
+  if (pause <= Duration::zero()) return;
+  start_time_ += pause;
+  for (auto& [id, entry] : entries_) entry.report_time += pause;
+}
 
 void ArchiveRegistry::add_report(const proto::ArchiveReport& report, Instant now) {
   std::erase_if(entries_, [&](const auto& entry) { return now >= entry.second.report_time + kReportTimeout; });

@@ -15,9 +15,14 @@ class ArchiveRegistry {
  public:
   // A writer counts as stopped once it has sent no report to this leader for so long.
   static constexpr Duration kReportTimeout = 10s;
+  // A longer time between two calls of discount_pause is a pause of the leader.
+  static constexpr Duration kMaxCallInterval = 1s;
 
-  explicit ArchiveRegistry(Instant start_time) : start_time_(start_time) {}
+  explicit ArchiveRegistry(Instant start_time) : start_time_(start_time), call_time_(start_time) {}
 
+  // Keeps the time in which the leader could receive no report from counting as the writers' silence. Call it
+  // periodically, and before the other methods.
+  void discount_pause(Instant now);
   void add_report(const proto::ArchiveReport& report, Instant now);
   // Returns the topology that lists the running writers, or nothing if `topology` needs no change.
   std::optional<proto::Topology> plan_topology(const proto::Topology& topology, Instant now) const;
@@ -34,6 +39,7 @@ class ArchiveRegistry {
   std::map<std::uint64_t, proto::ArchiveReport> list_reports(const proto::Topology& topology, Instant now) const;
 
   Instant start_time_;
+  Instant call_time_;  // Of discount_pause.
   std::map<std::uint64_t, Entry> entries_;
 };
 

@@ -54,6 +54,7 @@ std::string TableManager::get_throttle_reason() const {
 
 void TableManager::send_snapshot() {
   snapshot_timer_->start(options_.planning_interval);
+  archives_.discount_pause(loop_.get_time());
   if (log_.can_change_topology()) {
     committed_topology_ = log_.get_topology();
   } else {
@@ -113,6 +114,7 @@ ClusterView TableManager::create_view() const {
 }
 
 Result<void> TableManager::update_archives(const proto::ImportRequest& request) {
+  archives_.discount_pause(loop_.get_time());
   if (request.has_archive_report()) archives_.add_report(request.archive_report(), loop_.get_time());
   const Instant now = loop_.get_time();
   if (log_.can_change_topology()) {

@@ -58,6 +58,16 @@ TEST_F(ArchiveRegistryTest, NewLeaderListsWritersUntilTheirReportsAreOverdue) {
   EXPECT_THAT(query_archives(), IsEmpty());
 }
 
+TEST_F(ArchiveRegistryTest, PauseOfLeaderDoesNotExpireReports) {
+  add_report(1, 100);
+  registry_.discount_pause(now_);
+  now_ += 1h;
+  registry_.discount_pause(now_);
+  EXPECT_THAT(query_archives(), ElementsAre(Pair(1, 100)));
+  for (const Instant end_time = now_ + kTimeout; now_ < end_time;) registry_.discount_pause(now_ += 250ms);
+  EXPECT_THAT(query_archives(), IsEmpty());
+}
+
 TEST_F(ArchiveRegistryTest, EarlierClusterVersionKeepsItsTopology) {
   topology_.clear_cluster_version();
   add_report(1, 100);
