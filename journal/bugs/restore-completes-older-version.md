@@ -10,7 +10,10 @@ without 100 later commits. An aborted `restore --version` had the same effect.
 **Fix.** The cluster records whether that version was chosen as the newest by a restore without `--version`. Only then, and unless it was aborted, does such a command continue it below the archive's newest.
 Otherwise it fails, and names `--follow` with `promote`, which reach the newest. `promote` names `--follow` too.
 
-**Test.** `test_restore_does_not_complete_older_version_of_another_command`.
+A second tester (model-labelled) found that only the first command set that record, so a plain restore still completed its old version after a follower had taken over the load.
+Any command that continues the load as a follower or with `--version` now clears it.
+
+**Tests.** `test_restore_does_not_complete_older_version_of_another_command`, `test_restore_does_not_complete_its_older_version_after_a_follower`.
 
 **Cost and limits.** The repetition of a restore that 0.3.0 began needs `--version` if the archive has grown since. A repeated restore still ends at the version that was the newest at its first start.
 

@@ -140,13 +140,27 @@ class Follower {
     return is_continued && unskippable_version_ != cursor_.version() + 1 ? log->last_version : cursor_.version();
   }
 
-  // Replays the log alone, and leaves the range of each import empty.
+  // Whether the standby cluster has rows in `range` after the mutations that have been added.
+  Result<bool> has_rows(KeyRange range) {
+    RETURN_IF_ERROR(send_mutations(0));
+    while (true) {
+      const Result<proto::RangeReply> page = client_.read_page(known_version_, range, 1).wait();
+      RETURN_IF_ERROR(page);
+      if (page->row_count() > 0 || !page->has_resume_key()) return page->row_count() > 0;
+      range.begin = page->resume_key();
+    }
+  }
+
+  // Replays the log alone, and leaves the range of each import empty. It stops before an import that replaces rows,
+  // since the standby cluster may hold the only usable copy of those.
   Result<void> cross_gap(Version log_end) {
     options_.report_progress(fmt::format("a forced promotion crosses the gap after version {}", cursor_.version()));
     const auto skip_import = [this](const ArchivedCommit& commit) -> Result<void> {
-      if (const KeyRange range = get_imported_range(commit); add_skipped_range(range, cursor_)) {
-        return add_commit(commit);
-      }
+      const KeyRange range = get_imported_range(commit);
+      cursor_.set_version(commit.version - 1);
+      const Result<bool> replaces_rows = has_rows(range);
+      RETURN_IF_ERROR(replaces_rows);
+      if (!*replaces_rows && add_skipped_range(range, cursor_)) return add_commit(commit);
       unskippable_version_ = commit.version;
       return make_error(ErrorCode::cancelled, "the import at version {} cannot be skipped", commit.version);
     };

@@ -230,6 +230,38 @@ def archive_uncopied_import(source, archive, tmp_path):
         wait_until(lambda: read_lines("history", archive, "--prefix", "q"), "the archiving of the commit")
 
 
+def promote_after_uncopied_prefix_restore(start_cluster, tmp_path):
+    """Returns the rows of p/ that the standby cluster held, and all its rows after a forced promotion."""
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, rows)
+    require_success(source, "backup", tmp_path / "backup")
+    require_success(source, "set", "p/mistake", "value")
+    held_rows = read_rows(source, b"p/")
+    with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
+        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (2_000_000, 2_000_000))
+        with BackgroundCommand(source, "restore", tmp_path / "backup", "--prefix", "p/", "--yes"):
+            wait_until(lambda: read_rows(source, b"p/") == rows, "the publication", timeout=300)
+        require_success(source, "set", "later", "value")
+        wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
+        archiver.kill()
+        wait_for_follower_report(standby)
+        require_success(standby, "promote", "--force", "--timeout", 240)
+    return held_rows, dict(read_rows(standby))
+
+
+def test_forced_promotion_keeps_rows_that_an_uncopied_prefix_restore_replaces(start_cluster, tmp_path):
+    held_rows, promoted_rows = promote_after_uncopied_prefix_restore(start_cluster, tmp_path)
+    assert [key for key, value in held_rows if promoted_rows.get(key) != value] == []
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="a follower does not cross an import that replaces its rows")
+def test_forced_promotion_keeps_commits_after_uncopied_prefix_restore(start_cluster, tmp_path):
+    _, promoted_rows = promote_after_uncopied_prefix_restore(start_cluster, tmp_path)
+    assert promoted_rows[b"later"] == b"value"
+
+
 def has_crossed_after_interrupted_promotion(standby, follower):
     """Kills a forced promotion between its request to the follower and its commit."""
     follower.process.send_signal(signal.SIGSTOP)
@@ -424,6 +456,15 @@ def test_restore_does_not_complete_older_version_of_another_command(start_cluste
         wait_until(lambda: target.get_status().get("is_standby_cluster"), "the first load", timeout=300)
         require_success(target, "promote")
     assert read_rows(target) == read_rows(source)
+
+
+def test_restore_does_not_complete_its_older_version_after_a_follower(start_cluster, tmp_path):
+    source, target, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    interrupt_first_load(source, target, archive)
+    require_success(target, "restore", archive, "--abort")
+    with start_slow_restore(target, archive, "--follow"):
+        pass
+    assert "--follow" in require_failure(target, "restore", archive)
 
 
 @pytest.mark.xfail(

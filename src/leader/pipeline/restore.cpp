@@ -49,6 +49,12 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
   if (is_same_backup && state.backup_version != 0 && !lacks_skipped_count) {
     // A leader may have failed between the record of the state and the batch that moves the version.
     resolver.advance_version(state.backup_version + state.skipped_count);
+    if (is_begin && state.is_default_version && !restore.is_default_version()) {
+      // A follower or a restore with a requested version takes over the load.
+      RestoreState next = state;
+      next.is_default_version = false;
+      return append_state(next);
+    }
     return restore.step() == Restore::FINISH ? complete_restore(restore.is_standby()) : Result<void>();
   }
   if (!is_begin) return make_error(ErrorCode::invalid_argument, "no restore has begun");
