@@ -549,7 +549,9 @@ Each test ran against the servers, commands and Python package of 0.3.0 (6a666fe
 | `lost_ranges` | An import, a repair, a prefix restore, restarts, a lost shard, its refill | `range_lost` or the right value during the loss, and all rows afterwards | [The refill deletes restored rows](bugs/forced-refill-deletes-restored-prefix.md) | 4 of 4 |
 | `queues` | Failing handlers, reused IDs, replaced and cancelled timers, closed consumers, restarts | One effect of each message, and the attempts of each dead letter | [Dead letters are never delivered](bugs/dead-letters-with-one-id-were-deleted.md) | 6 of 6 |
 
-With seed 1, each passed 8 of 8 runs on a machine with a load average near 100, mostly in 3 to 25 s.
+On f7902302, each passed 8 of 8 runs with seed 1 on a busy machine, in under 45 s. Shortly before, each passed 4 of 4 runs with two tests at a time
+on one core of that machine, in at most 47 s. Of 237 runs with 28 other seeds, on several commits, 4 failed; their causes follow. One run of `repair`
+with seed 4 passed after 70 s, for a cause that was not found.
 
 | Failure while they were written | Cause, in the test | Change |
 | --- | --- | --- |
