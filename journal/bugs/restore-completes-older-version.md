@@ -19,3 +19,5 @@ Any command that continues the load as a follower or with `--version` now clears
 
 The begun version cannot be replaced, since a process of the earlier command may still publish its rows. If that version expires or loses a file, the cluster, which holds no served rows, must be created again.
 A follower now says so instead of retrying forever. `test_first_load_restarts_after_its_version_has_become_unrestorable` is an expected failure.
+
+A leader of 0.3.0 does not record who chose the version. Against such a cluster, a repetition or a later `--part` by this release's command is refused if the archive has grown, and names the `--version` to add.
