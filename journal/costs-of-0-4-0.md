@@ -16,3 +16,16 @@ alternating between the two commits. Every run verified its data, and had no ele
 The ranges overlap, so three runs show no cost. The median of the peaks is 5% lower.
 
 Not measured: the stall of cached sessions after a leader's pause, sessions with caller-owned sequences, which now make one commit in each round trip, and cached `snapshot=True` reads, which now go to the servers.
+
+## On 46 separate machines
+
+0.3.0 and f9ce13f2 ran on the machines of [run A's type](time-breakdown.md), each on a new cluster, with cached sessions. Three alternations were planned, but a mistake in the driving script ended them after three runs,
+in the order of the columns. The leader's machine differed between the runs, so **these figures neither show nor exclude a cost.** All data was verified.
+
+| | f9ce13f2 | 6a666fef | f9ce13f2 |
+| --- | --- | --- | --- |
+| Peak, thousands of commits/s | 149 | 207 | 213 |
+| Median latency at 60,000 commits/s, ms | 16.8 | 10.6 | 11.2 |
+| Stall after each of two pauses of the leader, ms | 48; 151 | 35; 112 | 56; 82 |
+| Takeover after those, ms | 1,198; 1,288 | 1,060; 1,099 | 1,126; 1,179 |
+| Takeover after the leader and both standbys were killed, ms | 3,358 | 3,421 | 3,311 |
