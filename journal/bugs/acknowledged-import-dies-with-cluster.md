@@ -11,8 +11,8 @@
 
 - The reports are in the leader's memory. From cluster version 4 on, the topology lists the archives, so a new leader makes importers wait for their first reports.
   The writer prints `ready` only after the leader has recorded it.
-- A writer that has been silent for 10 s is stopped. It archives no ordinary commit either, so [the command succeeds](import-fails-while-archive-target-is-down.md).
-- If a running writer fails to copy for `--timeout`, the command fails and says that the rows are served but may not be archived.
+- A writer that has been silent for 10 s and has not begun the copy is stopped. It archives no ordinary commit either, so [the command succeeds](import-fails-while-archive-target-is-down.md).
+- If a writer stops during the copy or fails to copy for `--timeout`, the command fails and says that the rows are served but may not be archived.
 
 Archiving the staged files before the publication was rejected. The range would stay reserved during the copy, and a writer's outage would delay the rows themselves.
 

@@ -2,13 +2,19 @@
 
 **Found by** CI. The [wait for archive writers](acknowledged-import-dies-with-cluster.md) introduced it, so no release has it.
 
-**How it showed.** The S3 server was killed, and an import that had committed exited with 4 after its `--timeout`.
+**How it showed.** The S3 server was killed, and a later import, which had committed, exited with 4 after its `--timeout`.
 
-**Cause.** The command waited for each writer that had seen its commit, even after that writer had stopped reporting. A writer whose target hung kept reporting, so the command waited without limit.
+**Cause.** The command waited for each writer that had seen its commit, even if that writer could store nothing. A writer whose target hung kept reporting, so the command waited without limit.
 
-**Fix.** The command waits only for writers that report, and a writer reports only while it stores the log: it falls silent 20 s after its last write. The command names such a writer on standard error, and succeeds.
-Its rows are then as unprotected as every other commit. The two remaining failures, a running writer that cannot copy the rows and a cluster without a leader, exit with 3 and name the commit's version.
+**Fix.** A writer reports only while it stores the log: it falls silent 20 s after its last write. If a writer falls silent before it has begun the copy, the command names it on standard error, and succeeds.
+The remaining failures exit with 3 and name the commit's version: a writer that stops during the copy or cannot copy the rows, and a cluster without a leader.
 
-**Tests.** `test_archive_survives_second_writer_and_restart_of_the_server`, `test_import_succeeds_if_the_writer_archives_no_commits`, `test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it`.
+The first form of this fix gave up on every silent writer. A tester (model-labelled) paused a writer for 12 s in mid-copy, and lost the acknowledged rows with the cluster.
+
+**Tests.** `test_archive_survives_second_writer_and_restart_of_the_server`, `test_import_succeeds_if_the_target_of_the_writer_hangs`, `test_import_waits_for_a_writer_that_restarts_during_the_copy`,
+`test_import_fails_after_its_commit_if_the_writer_stops_during_the_copy`, `test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it`.
 
 **Cost and limits.** A stopped writer delays the command by up to 10 s, and a hung target by about 30 s. A purge treats a writer with a hung target as stopped, and may revoke its snapshot.
+
+After such a success, the returned writer archives the later commits before the imported rows, so the loss of the cluster during that copy costs their range:
+`test_import_during_writer_outage_is_restorable_with_later_commits` is an expected failure. Failing the command instead was the behaviour that this page describes, and breaks programs that import while a target is down.

@@ -15,6 +15,7 @@ constexpr Duration kProgressInterval = 5s;
 Result<void> poll_archives(const client::RawClient& client, Version version, const TransferOptions& options) {
   // Of the writers that have run since `version` and not copied it, the last times at which they were working.
   std::map<std::uint64_t, Instant> working_times;
+  std::set<std::uint64_t> copying_ids;  // These writers have begun the copy, so they are awaited even if they stop.
   std::set<std::uint64_t> complete_ids;
   std::set<std::uint64_t> awaited_ids;  // Of the previous poll.
   for (Instant progress_time = std::chrono::steady_clock::now() + 1s;; std::this_thread::sleep_for(kPollInterval)) {
@@ -22,13 +23,15 @@ Result<void> poll_archives(const client::RawClient& client, Version version, con
     RETURN_IF_ERROR(reply);
     const Instant now = std::chrono::steady_clock::now();
     std::map<std::uint64_t, std::string> states;  // Of the awaited writers.
+    for (const std::uint64_t id : copying_ids) states[id] = "has stopped during the copy";
     for (const proto::ArchiveReport& report : reply->archive_reports()) {
       const std::uint64_t id = report.archive_id();
       if (report.max_version() >= version || report.is_one_time()) complete_ids.insert(id);
+      if (report.cluster_version() >= version && report.is_pinning()) copying_ids.insert(id);
       if (report.cluster_version() < version) {
         states[id] = "has not answered yet";
       } else if (report.copy_error().empty()) {
-        states[id] = "is copying rows";
+        states[id] = report.is_pinning() ? "is copying rows" : "has not begun the copy";
         working_times[id] = now;
       } else {
         states[id] = "cannot copy rows: " + escape_bytes(report.copy_error());

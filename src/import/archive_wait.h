@@ -12,8 +12,8 @@ namespace tillerkv {
 Result<void> send_archive_report(const client::RawClient& client, proto::ArchiveReport report);
 
 // Waits until all keys are restorable at `version` or later, from each archive whose writer is archiving commits.
-// Fails with io_error once such a writer has been unable to copy rows, or no leader has answered, for
-// options.request_timeout.
+// Fails with io_error once such a writer has been absent after it began the copy, or unable to copy rows, or no leader
+// has answered, for options.request_timeout.
 Result<void> wait_for_archives(const Database& database, Version version, const TransferOptions& options);
 
 }  // namespace tillerkv

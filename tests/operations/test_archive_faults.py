@@ -246,25 +246,68 @@ def test_acknowledged_prefix_restore_is_restorable(start_cluster, tmp_path):
     assert scan_backup(target, "--version", version) == rows
 
 
-@pytest.mark.parametrize("fault", ["killed_writer", "hung_target"])
-def test_import_succeeds_if_the_writer_archives_no_commits(start_cluster, store, tmp_path, fault):
-    cluster, target = start_cluster(), "s3://bucket/archive"
-    rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(40)]
+def test_import_succeeds_if_the_target_of_the_writer_hangs(start_cluster, store, tmp_path):
+    cluster, rows = start_cluster(), [(b"catalog/1", b"sword")]
     command = cluster.build_command("import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+    with start_archiver(cluster, "s3://bucket/archive"):
+        store.is_answering.clear()
+        subprocess.run(command, check=True, timeout=200)
+    assert read_rows(cluster) == rows
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="an import does not wait for a stopped writer")
+def test_import_during_writer_outage_is_restorable_with_later_commits(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    rows = [(b"catalog/%02d" % index, random.randbytes(250_000).hex().encode()) for index in range(12)]
+    with start_archiver(cluster, target):
+        pass
+    require_success(cluster, "import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+    version = require_success(cluster, "set", "item", "sword")["version"]
+    # The limit stands for a long copy: the writer stores the log, and no file of the imported rows.
+    command = ["prlimit", "--fsize=2000000", *cluster.build_command("backup", target, "--continuous")]
+    with subprocess.Popen(command) as writer:
+        try:
+            wait_until(lambda: is_restorable(target, "--prefix", "item", "--version", version), "the later commit")
+        finally:
+            writer.kill()
+    if not is_restorable(target, "--prefix", "catalog/", "--version", version):
+        raise LookupError("the archive lacks the imported rows")
+
+
+def test_import_fails_after_its_commit_if_the_writer_stops_during_the_copy(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(80)]
+    path = write_file(tmp_path / "rows.jsonl", rows)
+    command = cluster.build_command("import", "--prefix", "catalog/", path, "--timeout", 30)
     with start_archiver(cluster, target, "--max-mib-per-second", 1) as writer:
-        if fault == "hung_target":
-            store.is_answering.clear()
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
             try:
-                if fault == "killed_writer":
-                    assert any("is copying rows" in line for line in process.stderr)
-                    writer.kill()
+                assert any("is copying rows" in line for line in process.stderr)
+                writer.kill()
                 process.communicate(timeout=200)
+                assert process.returncode == 3
+            finally:
+                process.kill()
+    assert read_rows(cluster) == rows
+
+
+def test_import_waits_for_a_writer_that_restarts_during_the_copy(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(80)]
+    path = write_file(tmp_path / "rows.jsonl", rows)
+    command = cluster.build_command("import", "--prefix", "catalog/", path, "--timeout", 600)
+    with start_archiver(cluster, target, "--max-mib-per-second", 1) as writer:
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                assert any("is copying rows" in line for line in process.stderr)
+                writer.kill()
+                assert any("has stopped during the copy" in line for line in process.stderr)
+                with start_archiver(cluster, target):
+                    assert "may lack" not in process.communicate(timeout=200)[1]
                 assert process.returncode == 0
             finally:
                 process.kill()
-                writer.kill()
-    assert read_rows(cluster) == rows
+    assert scan_backup(target) == rows
 
 
 def test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it(start_cluster, tmp_path):
