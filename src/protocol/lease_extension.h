@@ -28,6 +28,12 @@ class LeaseExtension {
     return lapse_count_ >= kMinLapseCount && now - lapse_time_ <= kLifetime ? duration_ : Duration::zero();
   }
 
+  // What applies to a holder whose epoch began at `epoch_start_time`. Its own lapses renew the extension, so another
+  // node must get a turn to show whether their cause is still common to all.
+  Duration get_holder_duration(Instant epoch_start_time, Instant now) const {
+    return now - epoch_start_time <= kLifetime ? get_duration(now) : Duration::zero();
+  }
+
  private:
   // Fewer or rarer lapses may be pauses of single nodes, for which an election is the remedy.
   static constexpr int kMinLapseCount = 3;

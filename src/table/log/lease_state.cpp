@@ -37,6 +37,7 @@ LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, const Log
 
 void LeaseState::start_epoch() {
   if (channel_id_ != 0 && !is_released_ && is_vacant()) deposed_expiries_[channel_id_] = expiry_;
+  epoch_start_time_ = loop_.get_time();
   is_released_ = false;
   detector_.stop_monitoring();
   handlers_.handle_change();
@@ -114,8 +115,8 @@ void LeaseState::handle_channel_close(ChannelId channel_id) {
 void LeaseState::extend_lease(Instant now) {
   renewal_time_ = now;
   expiry_ = std::max(expiry_, now - silence_ + duration_);
-  is_extended_ = get_extension() > Duration::zero();
-  is_expired_ = is_expired_ && now >= expiry_ + get_extension();
+  is_extended_ = get_holder_extension() > Duration::zero();
+  is_expired_ = is_expired_ && now >= expiry_ + get_holder_extension();
 }
 
 std::uint64_t LeaseState::count_received_bytes() const {
@@ -124,7 +125,7 @@ std::uint64_t LeaseState::count_received_bytes() const {
 }
 
 void LeaseState::schedule_check(Instant now) {
-  check_time_ = std::clamp(expiry_ + get_extension(), now, now + duration_ / kChecksPerLease);
+  check_time_ = std::clamp(expiry_ + get_holder_extension(), now, now + duration_ / kChecksPerLease);
   check_timer_->start(check_time_ - now);
 }
 
@@ -143,7 +144,7 @@ void LeaseState::check_expiry() {
   // A check that is late shows that this process did not run, and so could not receive. That time does not count.
   const Duration delay = now - std::max(check_time_, renewal_time_);
   if (delay > duration_ / kChecksPerLease) expiry_ += delay;
-  is_expired_ = now >= expiry_ + get_extension();
+  is_expired_ = now >= expiry_ + get_holder_extension();
   is_expired_ ? handlers_.handle_change() : schedule_check(now);
 }
 

@@ -59,6 +59,7 @@ class LeaseState {
  private:
   // Call when a holder whose lease lasted until `expiry` proves to be alive.
   void detect_lapse(Instant expiry, Instant now);
+  Duration get_holder_extension() const { return extension_.get_holder_duration(epoch_start_time_, loop_.get_time()); }
   void extend_lease(Instant now);
   std::uint64_t count_received_bytes() const;
   void schedule_check(Instant now);
@@ -75,6 +76,7 @@ class LeaseState {
   LeaseExtension extension_;
   std::map<ChannelId, Instant> deposed_expiries_;  // Of the holders that were replaced while they were silent.
   Instant expiry_;                                 // Without the extension.
+  Instant epoch_start_time_;
   Instant renewal_time_;
   Instant check_time_;
   Duration silence_{};

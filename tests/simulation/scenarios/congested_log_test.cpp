@@ -1,4 +1,5 @@
 // Links to the log members that are slower than the lease, for every node.
+#include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -63,6 +64,26 @@ TEST_F(CongestedLogTest, ElectionsEndWhileLinksStallAndArePromptAfterwards) {
 
   wait_until([&] { return get_monitor().get_leader_epoch() > epoch; }, 600ms);
   leader.host->set_paused(false);
+}
+
+TEST_F(CongestedLogTest, LeaderThatKeepsPausingIsReplacedDespiteExtension) {
+  const auto pause_process = [&](Machine& node, Duration pause_duration, Duration run_duration) {
+    node.host->set_paused(true);
+    run_for(pause_duration);
+    node.host->set_paused(false);
+    run_for(run_duration);
+  };
+  expect_commit();
+  probe_counts.clear();
+  for (int index = 0; index < 5; ++index) pause_process(get_leader(), 900ms, 300ms);
+  ASSERT_GT(probe_counts["lease_extended"], 0);
+  Machine& leader = get_leader();
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+
+  for (int index = 0; index < 6; ++index) pause_process(leader, 2s, 50ms);
+
+  EXPECT_GT(get_monitor().get_leader_epoch(), epoch);
+  EXPECT_NE(&get_leader(), &leader);
 }
 
 }  // namespace
