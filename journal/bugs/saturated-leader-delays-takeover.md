@@ -5,9 +5,9 @@
 - **Cause:** Claims always yielded to commits. They had a fifth of the requests in flight and of the leader's decisions, and far less of its bytes.
   If the log was the bottleneck, the leader also kept up to 8 MiB in flight there. Each step of a takeover waited for all of it: the end of the lease, two listings, and each round of claims.
 - **Fix:** An opening that has waited 250 ms is overdue. Its client then raises its window to its share of 16,384, which equals the credits of commits, and the leader gives openings half of its decisions and bytes.
-  The leader also has only as many bytes in flight as the log has committed in the last 200 ms, or in its own latency if that is longer, plus 256 KiB.
-- **Test:** `TakeoverIsPromptWhileCommitsSaturateLeader`, `OverdueOpeningsGetHalfOfDecisionsOrBytes` and `BacklogOfCommitsWaitsOutsideLog`. Without the limit, the listing in the last took 3.9 s.
-- **Cost:** During a takeover on a saturated cluster, commits keep half of the capacity instead of four fifths. After an idle period, a burst above 256 KiB needs one more round trip for each doubling. Neither was measured.
+  A limit on the bytes in flight [was removed again](takeover-waits-for-appends-in-flight.md), so each step still waits for them.
+- **Test:** `TakeoverIsPromptWhileCommitsSaturateLeader` and `OverdueOpeningsGetHalfOfDecisionsOrBytes`.
+- **Cost:** During a takeover on a saturated cluster, commits keep half of the capacity instead of four fifths. That was not measured.
 
 [The news of the lease's end](watches-wait-for-commit-backlog.md) waited for the backlog too.
 
@@ -19,6 +19,6 @@ which let the log commit about half of that load. The machine's load average was
 | Build | End of the lease known to the five survivors, s | Their shares of the 30,000 actors open, s |
 | --- | --- | --- |
 | Before | 35 to 40; one never took a share | 63 to 71 |
-| With both fixes | 2.1 to 2.8 | 9.2 to 17.8 |
+| With both fixes and the limit on bytes in flight | 2.1 to 2.8 | 9.2 to 17.8 |
 
 With the first fix alone, some engines still learned of the end only after 26 s or more. No run has repeated the 46 machines with a saturated leader.

@@ -217,8 +217,7 @@ void CommitPipeline::form_batches() {
       const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
       const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
       log_.append_batch(batch.entries, batch.last_version, history_time_ms);
-      batches_.push_back({batch.last_version, std::move(replies), now, batch.entries.size(),
-                          append_byte_limit_.record_append(batch.entries.size())});
+      batches_.push_back({batch.last_version, std::move(replies), now, batch.entries.size()});
       ++batch_count_;
     } else if (!batches_.empty()) {
       // These replies changed nothing, but may repeat outcomes that are still in flight.
@@ -236,8 +235,7 @@ bool CommitPipeline::can_form_batch() const {
   const bool is_full = waiting_bytes_ >= options_.max_batch_bytes;
   const std::size_t limit = std::min(options_.max_batches_in_flight, append_window_.get_batch_limit());
   const std::size_t full_limit = kFullBatchFactor * std::min(limit, AppendWindow::kMinBatchCount);
-  return !is_stopped_ && append_byte_limit_.can_append() &&
-         batches_.size() < (is_full ? std::max(limit, full_limit) : limit);
+  return !is_stopped_ && batches_.size() < (is_full ? std::max(limit, full_limit) : limit);
 }
 
 bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
@@ -379,8 +377,6 @@ void CommitPipeline::handle_commit() {
     const Instant now = loop_.get_time();
     replication_latency_.add_duration(now - batches_.front().append_time);
     append_window_.add_sample(now - batches_.front().append_time, now);
-    append_byte_limit_.record_commit(batches_.front().bytes, batches_.front().is_unqueued,
-                                     now - batches_.front().append_time, now);
     for (HeldReply& held : batches_.front().replies) release_reply(held);
     committed_bytes_ += batches_.front().bytes;
     batches_.pop_front();

@@ -8,7 +8,6 @@
 #include "leader/ownership/lease_expiry.h"
 #include "leader/ownership/lease_loader.h"
 #include "leader/pipeline/activation_queue.h"
-#include "leader/pipeline/append_byte_limit.h"
 #include "leader/pipeline/append_window.h"
 #include "leader/pipeline/archive_replay.h"
 #include "leader/pipeline/hot_keys.h"
@@ -64,7 +63,6 @@ class CommitPipeline {
     std::vector<HeldReply> replies;
     Instant append_time;
     std::size_t bytes = 0;
-    bool is_unqueued = false;  // See AppendByteLimit.
   };
   struct Validation {
     std::uint64_t round;
@@ -126,7 +124,6 @@ class CommitPipeline {
   std::vector<std::shared_ptr<const void>> decided_storage_;
   std::deque<Batch> batches_;
   AppendWindow append_window_;
-  AppendByteLimit append_byte_limit_;
   std::deque<Validation> validations_;
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> history_timer_;
