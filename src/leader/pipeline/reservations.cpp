@@ -63,6 +63,9 @@ bool can_resend_request(const PendingRequest& pending, Instant now) {
   return pending.decision_deadline >= now + kMinRefusedTimeout;
 }
 
+// A reservation usually ends well before its expiry.
+Duration compute_retry_delay(Instant expiry_time, Instant now) { return (expiry_time - now) / 4; }
+
 void initialize_times(PendingRequest& pending, Instant now) {
   if (pending.hold_deadline != Instant()) return;
   pending.hold_deadline = now + compute_max_hold(pending.request);
@@ -81,6 +84,7 @@ Reservations::Priority Reservations::get_priority(const PendingRequest& pending,
 }
 
 bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
+  if (!refused_commits_.is_empty() && try_refuse_successor(pending, now)) return true;
   if (held_sessions_.empty() || !is_session_commit(pending.request)) return false;
   const auto session = held_sessions_.find(pending.request.client_id);
   if (session == held_sessions_.end() || !is_safeguard_enabled("hold_session_successors")) return false;
@@ -103,7 +107,7 @@ bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
   reservation.release_time = std::min(reservation.release_time, pending.hold_deadline);
   if (is_refused) {
     update_timer(reservation);
-    refuse_request(pending, reservation, now);
+    refuse_request(pending, compute_retry_delay(reservation.expiry_time, now), now);
     return true;
   }
   hold_request(pending, reservation);
@@ -137,7 +141,7 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
     return false;
   }
   if (!has_capacity(pending)) {
-    refuse_request(pending, *blocker, now);
+    refuse_request(pending, compute_retry_delay(blocker->expiry_time, now), now);
     return true;
   }
   count_probe("commit_held_by_reservation");
@@ -193,11 +197,26 @@ bool Reservations::has_capacity(const PendingRequest& pending) const {
   return held_count_ < kMaxHeldCount && held_bytes_ + pending.count_bytes() <= kMaxHeldBytes;
 }
 
-void Reservations::refuse_request(PendingRequest& pending, const Reservation& blocker, Instant now) {
+bool Reservations::try_refuse_successor(PendingRequest& pending, Instant now) {
+  refused_commits_.expire_commits(now);
+  if (!is_session_commit(pending.request)) return false;
+  refused_commits_.remove_commit(pending.request);
+  // The client of a cached session restores the order itself.
+  if (pending.request.is_pipelined) return false;
+  const std::optional<Instant> resend_time = refused_commits_.find_predecessor_resend_time(pending.request);
+  if (!resend_time) return false;
+  initialize_times(pending, now);
+  if (!can_resend_request(pending, now)) return false;
+  refuse_request(pending, *resend_time - now, now);
+  return true;
+}
+
+void Reservations::refuse_request(PendingRequest& pending, Duration retry_delay, Instant now) {
   count_probe("commit_refused_by_reservation");
-  // A reservation usually ends well before its expiry, and the client adds up to half of the delay.
-  const Duration retry_delay = std::min(blocker.expiry_time - now, pending.decision_deadline - now) / 4;
-  refusals_.push_back({std::move(pending), std::max(retry_delay, Duration::zero())});
+  // The client adds up to half of the delay.
+  retry_delay = std::max(std::min(retry_delay, (pending.decision_deadline - now) / 4), Duration::zero());
+  if (is_session_commit(pending.request)) refused_commits_.add_commit(pending.request, retry_delay, now);
+  refusals_.push_back({std::move(pending), retry_delay});
 }
 
 void Reservations::hold_request(PendingRequest& pending, Reservation& reservation) {

@@ -15,6 +15,7 @@
 #include "leader/pipeline/ascending_reads.h"
 #include "leader/pipeline/overlap_filter.h"
 #include "leader/pipeline/pending_request.h"
+#include "leader/pipeline/refused_commits.h"
 
 namespace tillerkv {
 
@@ -56,7 +57,7 @@ class Reservations {
   // Released requests are inserted at the front of `queue`.
   explicit Reservations(std::deque<PendingRequest>& queue) : queue_(queue) {}
 
-  bool is_empty() const { return reservations_.empty(); }
+  bool is_empty() const { return reservations_.empty() && refused_commits_.is_empty(); }
   // Versionstamped keys are compared as if they were committed at `version`.
   void set_next_version(Version version) { next_version_ = version; }
   // Each takes `pending` and returns true if it must wait: for an earlier commit of its session, or for a reservation.
@@ -113,7 +114,8 @@ class Reservations {
                  std::unique_ptr<const AscendingReads> reads = nullptr);
   void remove_ranges(std::list<ReservedRange>& ranges);
   bool has_capacity(const PendingRequest& pending) const;
-  void refuse_request(PendingRequest& pending, const Reservation& blocker, Instant now);
+  bool try_refuse_successor(PendingRequest& pending, Instant now);
+  void refuse_request(PendingRequest& pending, Duration retry_delay, Instant now);
   void hold_request(PendingRequest& pending, Reservation& reservation);
   void update_timer(Reservation& reservation);
   // Returns the held requests to the queue.
@@ -129,6 +131,7 @@ class Reservations {
   // The reservation that holds a session's commits, by client ID.
   absl::flat_hash_map<std::string, Reservation*, ClientIdHash, std::equal_to<>> held_sessions_;
   std::vector<Refusal> refusals_;
+  RefusedCommits refused_commits_;
   std::vector<IndexedRange*> matches_;
   std::vector<Reservation*> competitors_;
   Version next_version_ = 0;

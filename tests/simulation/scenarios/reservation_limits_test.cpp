@@ -1,4 +1,5 @@
 // Reservations that hold many or large commits, and many reservations at once.
+#include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -57,6 +58,21 @@ class ReservationLimitsTest : public Scenario {
     are_writers_stopped_ = true;
     for (Future<void>& future : writers) require_value(wait_for(std::move(future)));
     return result_name;
+  }
+
+  // Reserves `key` through a commit that conflicts.
+  void reserve_key(const Database& database, const std::string& key, Duration duration) {
+    const Version version = require_value(wait_for(set_value(database, key, "")));
+    proto::Message message;
+    proto::CommitRequest& request = *message.mutable_commit_request();
+    request.set_client_id(key);
+    request.set_sequence(1);
+    request.set_snapshot_version(version - 1);
+    append_read_range(*request.mutable_reads(), {key, ""});
+    append_mutation(*request.mutable_mutations(), {MutationType::set, key, ""});
+    request.set_reservation_token(version);
+    request.set_reservation_ms(to_milliseconds(duration));
+    ASSERT_TRUE(require_value(wait_for(send_request(get_leader(), message))).commit_reply().is_reserved());
   }
 
  private:
@@ -126,22 +142,26 @@ TEST_F(ReservationLimitsTest, RunsCommitOnManyKeysAtOnce) {
   EXPECT_EQ(starved_count, 0);
 }
 
+TEST_F(ReservationLimitsTest, RefusedCommitOfSessionIsNotOvertaken) {
+  const Database database = connect_client(get_follower());
+  const Session session = require_value(wait_for(database.open_session("actor")));
+  reserve_key(database, "hot", 3s);
+  std::vector<Future<Version>> commits;
+  std::generate_n(std::back_inserter(commits), 2100, [&] { return set_value(database, "hot", "x"); });
+  wait_until([] { return probe_counts["commit_refused_by_reservation"] > 0; });
+
+  for (const char* key : {"hot", "a", "b", "c", "hot", "d", "e", "f"}) {
+    const Transaction transaction = session.begin();
+    require_value(transaction.set(key, "session"));
+    commits.push_back(transaction.commit());
+    run_for(10ms);
+  }
+
+  for (Future<Version>& commit : commits) EXPECT_TRUE(is_success(wait_for(std::move(commit))));
+}
+
 TEST_F(ReservationLimitsTest, HeldCommitsDelayNoTransactionOnOtherKeys) {
   const Database database = connect_client(get_follower(), /*has_one_address=*/true);
-  // Reserves `key` through a commit that conflicts.
-  const auto reserve_key = [&](const std::string& key, Duration duration) {
-    const Version version = require_value(wait_for(set_value(database, key, "")));
-    proto::Message message;
-    proto::CommitRequest& request = *message.mutable_commit_request();
-    request.set_client_id(key);
-    request.set_sequence(1);
-    request.set_snapshot_version(version - 1);
-    append_read_range(*request.mutable_reads(), {key, ""});
-    append_mutation(*request.mutable_mutations(), {MutationType::set, key, ""});
-    request.set_reservation_token(version);
-    request.set_reservation_ms(to_milliseconds(duration));
-    ASSERT_TRUE(require_value(wait_for(send_request(get_leader(), message))).commit_reply().is_reserved());
-  };
   const auto start_update = [&](const std::string& read_key, const std::string& written_key, Duration timeout) {
     return database.run(
         [read_key, written_key](Transaction& transaction) -> Future<void> {
@@ -150,8 +170,8 @@ TEST_F(ReservationLimitsTest, HeldCommitsDelayNoTransactionOnOtherKeys) {
         },
         timeout);
   };
-  reserve_key("hot/0", 2s);
-  reserve_key("hot/1", 6s);
+  reserve_key(database, "hot/0", 2s);
+  reserve_key(database, "hot/1", 6s);
   std::vector<Future<void>> held_updates;
   for (int index = 0; index < 600; ++index, run_for(1ms)) {
     held_updates.push_back(start_update("unwritten", fmt::format("hot/{}", index % 2), 30s));
