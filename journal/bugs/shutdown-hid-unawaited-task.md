@@ -1,10 +1,15 @@
 # The end of `asyncio.run` hid an unawaited task, and half of a transfer committed
 
-Found by a model that read the code (model-labelled). 0.3.0 was not run.
+Found by a model that read the code, and in further forms by a model acting as tester (model-labelled).
 
-- **Symptom.** A function of `run` debited an account, forgot to await the task of the credit, and was reading when `main` returned. The debit committed alone, with exit status 0.
-- **Cause.** The shutdown lets such a function finish, but cancels its task, which then no longer holds the transaction.
-- **Fix.** After such a shutdown, the attempt fails if a cancelled task that it started holds the transaction, or has it in the traceback of its cancellation.
-- **Test.** `test_end_of_asyncio_run_hides_no_unawaited_task`.
-- **Cost.** A function that has cancelled such a task itself, without awaiting it, can also fail during a shutdown. That is reported. Time was not measured.
-- **Limits.** A task that suppresses its cancellation and returns leaves no such evidence.
+- **Symptom.** A function of `run` or a block debited an account, and forgot to await the task of the credit. `main` returned, and the debit committed alone, with exit status 0.
+  0.3.0 does this if the function is reading. If a callback started the task, only an unreleased fix did. That fix also refused a block that had started an unrelated task.
+- **Cause.** The shutdown lets the call finish, but cancels the task, which then no longer holds the transaction.
+  A first fix looked for the task's `CancelledError`, which `gather` or an `except` clause removes. Another looked for tasks only at the start of the check.
+- **Fix.** One rule replaces both. Before any cancelled task resumes, `_shutdown_references.py` copies the references of all tasks, so the usual proof still finds the holder.
+  It omits the calling task, a task whose cancellation the library has deferred, and one that the application had cancelled when the check began.
+- **Tests.** `test_end_of_asyncio_run_hides_no_unawaited_task`, `test_end_of_asyncio_run_releases_no_transaction`, `test_end_of_asyncio_run_commits_beside_harmless_task`.
+- **Cost.** The variables of cancelled tasks live until the tasks with a pending call have ended. Time was not measured.
+  A function that has cancelled a holder itself, without awaiting it, can fail if it is reading at the shutdown. That is reported.
+- **Open.** The rule does not apply if no task is waiting for a run or a commit at the shutdown, because asyncio has no hook for it. A function or block that suppresses its own cancellation then commits what it has written.
+  No fix was tried. A sentinel task would see the shutdown, but would block programs that wait for `all_tasks()`. `test_function_that_suppresses_the_shutdown_hides_no_cancelled_task` is an expected failure.

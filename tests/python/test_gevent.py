@@ -1,5 +1,6 @@
 """With gevent's patches, a blocking call lets other greenlets run."""
 
+import pytest
 from test_blocking import run_script
 
 
@@ -116,3 +117,24 @@ for key, function in functions.items():
     )
     assert (result.returncode, result.stderr) == (0, "")
     assert [key for key, _ in db.snapshot().get_range(b"a", b"z")] == [b"joined", b"killed", b"unrelated"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="without collections, every object stays young")
+def test_commit_without_garbage_collection_visits_no_old_objects(db, shared_cluster):
+    result = run_script(
+        f"""
+import gevent.monkey
+gevent.monkey.patch_all()
+import gc, tracemalloc, tillerkv
+db = tillerkv.connect("{shared_cluster.addresses}")
+gc.disable()
+players = [[] for _ in range(500_000)]
+tracemalloc.start()
+with db.begin() as tx:
+    tx.set(b"gold", b"5")
+print(tracemalloc.get_traced_memory()[1])
+"""
+    )
+    assert result.returncode == 0, result.stderr
+    if (peak_size := int(result.stdout)) > 2_000_000:
+        pytest.fail(f"the commit allocated {peak_size} bytes, as for a list of all objects")

@@ -310,6 +310,43 @@ async def write_during_shutdown(tx, holds_transaction):
     while not asyncio.current_task().cancelling():
         await tx.get(b"other")
 
+async def write_beside_task(db):
+    async with db.begin() as tx:
+        await write_gold(tx)
+        asyncio.create_task(asyncio.sleep(3600))
+
+async def suppress_cancellation(tx):
+    try:
+        await asyncio.sleep(3600)
+    except asyncio.CancelledError:
+        pass
+
+async def read_until_shutdown(tx):
+    while not asyncio.current_task().cancelling():
+        await tx.get(b"other")
+
+async def exit_during_work(db, form, start_work):
+    async def write(tx):
+        tx.set(b"gold", b"1")
+        work = start_work(tx)
+        if form == "awaiting_run":
+            await asyncio.sleep(0)
+        has_started.set()
+        if form in ("reading_run", "awaiting_run"):
+            await read_until_shutdown(tx)
+        if form == "awaiting_run":
+            await work
+        if form == "suppressing_run":
+            await suppress_cancellation(None)
+
+    async def write_block():
+        async with db.begin() as tx:
+            await write(tx)
+
+    has_started = asyncio.Event()
+    asyncio.create_task(write_block() if form == "block" else db.run(write))
+    await has_started.wait()
+
 async def cancel_run_and_exit(db):
     async def read_and_write(tx):
         has_started.set()
@@ -374,3 +411,42 @@ def test_end_of_asyncio_run_hides_no_unawaited_task(db, shared_cluster, has_mist
     statement = f"asyncio.create_task(db.run(lambda tx: write_during_shutdown(tx, {has_mistake})))"
     result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
     assert (result.returncode, db.snapshot().get(b"gold")) == ((1, None) if has_mistake else (0, b"1")), result.stderr
+
+
+@pytest.mark.parametrize("form", ["block", "run", "reading_run"])
+@pytest.mark.parametrize(
+    "work",
+    [
+        "asyncio.get_running_loop().call_soon(lambda: asyncio.create_task(asyncio.sleep(3600, tx)))",
+        "asyncio.gather(asyncio.sleep(3600, tx))",
+        "asyncio.create_task(suppress_cancellation(tx))",
+    ],
+    ids=["callback", "gather", "suppression"],
+)
+def test_end_of_asyncio_run_releases_no_transaction(db, shared_cluster, form, work):
+    statement = f"await exit_during_work(db, {form!r}, lambda tx: {work})"
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    assert (result.returncode, db.snapshot().get(b"gold")) == (1, None), result.stderr
+    assert "failed during the shutdown" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "asyncio.create_task(write_beside_task(db))",
+        "await exit_during_work(db, 'block', lambda tx: asyncio.create_task(hold_transaction(tx)).cancel())",
+        "await exit_during_work(db, 'awaiting_run', lambda tx: asyncio.create_task(read_until_shutdown(tx)))",
+    ],
+    ids=["unrelated", "cancelled", "awaited"],
+)
+def test_end_of_asyncio_run_commits_beside_harmless_task(db, shared_cluster, statement):
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    assert (result.returncode, db.snapshot().get(b"gold")) == (0, b"1"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no code of the library sees that shutdown start")
+def test_function_that_suppresses_the_shutdown_hides_no_cancelled_task(db, shared_cluster):
+    statement = "await exit_during_work(db, 'suppressing_run', lambda tx: asyncio.create_task(asyncio.sleep(3600, tx)))"
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    if db.snapshot().get(b"gold") is not None:
+        pytest.fail(f"the run committed without its cancelled task: {result.stderr}")

@@ -2,6 +2,8 @@
 
 import asyncio
 import gc
+import sys
+import time
 
 import pytest
 from local_cluster import wait_until
@@ -148,3 +150,32 @@ def test_close_of_a_lease_abandons_only_its_own_run_on_the_same_thread(db, clien
     with pytest.raises(tillerkv.Error) as raised:
         session.run(write_and_close, timeout=600)
     assert (raised.value.code, db.snapshot().get(b"gold")) == ("cancelled", None)
+
+
+@pytest.mark.parametrize("line_count", range(1, 10))
+def test_close_of_a_lease_at_each_line_of_the_start_of_a_run_does_not_wait(db, client_id, line_count):
+    lease = db.open_lease(client_id, ttl=60)
+    session = db.open_session(client_id, lease=lease, cache_ranges=[(b"a", b"z")])
+    line_numbers, durations = [], []
+
+    def trace_run(frame, event, argument):
+        """Interrupts `run` as a signal handler does."""
+        if frame.f_code is not tillerkv.Session.run.__code__:
+            return None
+        if event == "line":
+            line_numbers.append(frame.f_lineno)
+            if len(line_numbers) == line_count:
+                start_time = time.monotonic()
+                lease.close(40)
+                durations.append(time.monotonic() - start_time)
+        return trace_run
+
+    previous_trace = sys.gettrace()
+    sys.settrace(trace_run)
+    try:
+        with pytest.raises(tillerkv.Error):
+            session.run(lambda tx: tx.set(b"gold", b"1"), timeout=100)
+    finally:
+        sys.settrace(previous_trace)
+    assert durations[0] < 40
+    assert db.snapshot().get(b"gold") is None

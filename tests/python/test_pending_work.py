@@ -616,3 +616,46 @@ def test_check_of_a_block_delays_no_commit_outside_its_session(db, shared_cluste
     can_finish = asyncio.Event()
     assert run_with_database(shared_cluster, commit_beside_check)
     assert db.snapshot().get(b"debit") is not None
+
+
+def test_task_at_the_address_of_an_ended_task_has_its_own_scope(db, shared_cluster):
+    async def begin_transaction(database):
+        return database.begin()
+
+    async def commit_beside_task(tx):
+        tx.set(b"gold", b"1")
+        holder = asyncio.create_task(asyncio.sleep(3600, tx))
+        with pytest.raises(tillerkv.InvalidArgumentError):
+            await tx.commit()
+        holder.cancel()
+
+    async def main():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            for _ in range(10):
+                tx = await asyncio.create_task(begin_transaction(database))
+                await asyncio.sleep(0)  # The event loop releases the first task.
+                await asyncio.create_task(commit_beside_task(tx))
+
+    asyncio.run(main())
+    assert db.snapshot().get(b"gold") is None
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a context does not list the work that has it")
+def test_commit_after_gather_visits_no_work_of_other_tasks(db, shared_cluster):
+    async def count_visits():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            other_futures = [asyncio.Future() for _ in range(1000)]
+            tx = database.begin()
+            reads = asyncio.gather(tx.get(b"gold"), tx.get(b"price"))
+            await reads
+            with unittest.mock.patch.object(gc, "get_referents", wraps=gc.get_referents) as get_referents:
+                await tx.commit()
+            return get_referents.call_count, len(other_futures)
+
+    gc.disable()
+    try:
+        visit_count, future_count = asyncio.run(count_visits())
+    finally:
+        gc.enable()
+    if visit_count >= future_count:
+        pytest.fail(f"the commit made {visit_count} visits beside {future_count} unrelated futures")

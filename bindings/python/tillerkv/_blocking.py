@@ -21,8 +21,8 @@ from ._scheduler import wait_for
 
 _T = TypeVar("_T")
 
-# By thread and first attempt: the source of each blocking `run` that is in progress.
-_running_sources: dict[tuple[int, _native.Transaction], "_TransactionSource"] = {}
+# By thread and call: the source of each blocking `run` that is in progress, and its first attempt once that exists.
+_running_sources: dict[tuple[int, ActiveRun], tuple["_TransactionSource", list[_native.Transaction]]] = {}
 # By thread and consumer: the source of each `consume` that is handling a claim, and that claim.
 _running_claims: dict[tuple[int, _native.QueueConsumer], tuple["_TransactionSource", bytes]] = {}
 
@@ -160,11 +160,13 @@ class _TransactionSource(_common.SourceBase):
         The writes of at most one call are applied. If `fn` raises, nothing is written, and the exception propagates
         once its reads are known to be current. `record` receives the outcome, however the call ends.
         """
-        attempt, key, has_failed, run = None, None, False, ActiveRun()
+        attempt, has_failed, run = None, False, ActiveRun()
+        key, attempts = (threading.get_ident(), run), list[_native.Transaction]()
         try:
-            attempt = self._source.begin_run(timeout)
-            key = threading.get_ident(), attempt
-            _running_sources[key] = self
+            _running_sources[key] = self, attempts
+            # This executes no bytecode between `begin_run` and the append, so no signal handler can run there.
+            attempts.extend(map(self._source.begin_run, [timeout]))
+            attempt = attempts[0]
             if record is not None:
                 attach_record(record, attempt)
             if self._is_cached:
@@ -184,6 +186,8 @@ class _TransactionSource(_common.SourceBase):
                         return result
                 attempt = next_attempt
         except BaseException as error:
+            if attempt is None and attempts:
+                attempt = attempts[0]
             if attempt is not None:
                 attempt.abandon_run()
             # A signal handler may raise any exception.
@@ -192,8 +196,7 @@ class _TransactionSource(_common.SourceBase):
             raise
         finally:
             run.finish_run()
-            if key is not None:
-                _running_sources.pop(key, None)
+            _running_sources.pop(key, None)
 
     def consume(
         self,
@@ -253,9 +256,9 @@ def _abandon_runs_of_thread(is_closing: Callable[[_TransactionSource], bool]) ->
     for (thread_id, consumer), (source, claim) in _running_claims.copy().items():
         if thread_id == threading.get_ident() and is_closing(source):
             consumer.release_claim(claim)  # Before the run ends, so that the attempt does not count.
-    for (thread_id, attempt), source in _running_sources.copy().items():
-        if thread_id == threading.get_ident() and is_closing(source):
-            attempt.abandon_run()
+    for (thread_id, _), (source, attempts) in _running_sources.copy().items():
+        if attempts and thread_id == threading.get_ident() and is_closing(source):
+            attempts[0].abandon_run()
 
 
 class Session(_TransactionSource, _common.SessionBase):

@@ -3,9 +3,12 @@
 import asyncio
 import collections
 import contextvars
-from collections.abc import Awaitable
+import types
+from collections.abc import Awaitable, Generator
+from typing import Any
 
 from ._interruption import is_runner_closing
+from ._shutdown_references import retain_references
 
 
 class CallWait(asyncio.Future[None]):
@@ -15,8 +18,29 @@ class CallWait(asyncio.Future[None]):
     has_early_cancellation = False
 
     def cancel(self, msg: object = None) -> bool:
-        self.has_early_cancellation = self.has_early_cancellation or not is_runner_closing()
+        if not is_runner_closing():
+            self.has_early_cancellation = True
+        elif not self.get_loop().is_running():
+            retain_references(self.get_loop(), CallWait)
         return not isinstance(self, Turn) and super().cancel(msg)
+
+
+@types.coroutine
+def sleep_in_call(delay: float) -> Generator[Any, None, None]:
+    """Like `asyncio.sleep`, but the task waits for a `CallWait`, also if `delay` is 0."""
+    wait = CallWait()
+
+    def end_wait() -> None:
+        if not wait.done():
+            wait.set_result(None)
+
+    if delay:
+        wait.get_loop().call_later(delay, end_wait, context=contextvars.Context())
+    else:
+        end_wait()
+    # As in `Future.__await__`, which does not suspend the task if the future is done.
+    wait._asyncio_future_blocking = True
+    yield wait
 
 
 class Turn(CallWait):

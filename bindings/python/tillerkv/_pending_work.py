@@ -22,7 +22,10 @@ from types import CellType, CoroutineType, FrameType, FunctionType, MethodType, 
 from typing import Any
 
 from . import _native, _reachability
+from ._call_order import sleep_in_call
 from ._common import PENDING_WORK_REASON, TransactionBase
+from ._interruption import is_runner_closing
+from ._shutdown_references import release_references
 
 # These bound the time of each call.
 _MAX_OBJECT_COUNT = 100_000
@@ -68,22 +71,22 @@ class _Marker:
 class WorkScope:
     """Identifies the work that a task starts between its creation or first use of a transaction, and `close`."""
 
-    __slots__ = ("_marker", "_task_id")
+    __slots__ = ("_marker", "_task")
 
     def __init__(self, transaction: TransactionBase) -> None:
         marker = _Marker(transaction, self)
         self._marker = weakref.ref(marker, _open_scopes.discard)
-        self._task_id = _get_task_id()
+        self._task = _get_task_reference()
         _open_scopes.add(self._marker)
         older_markers = _current_scopes.get()[-_MAX_SCOPE_COUNT:]
         _current_scopes.set((*filter(_is_open, older_markers), marker))
 
     def get_own_scope(self, transaction: TransactionBase) -> "WorkScope":
         """Returns the current task's scope for `transaction`, which starts now if the task has none."""
-        if self._task_id == (task_id := _get_task_id()):
+        if self._task is (task := _get_task_reference()):
             return self
         for marker in _current_scopes.get():
-            if marker.scope._task_id == task_id and marker.transaction() is transaction:
+            if marker.scope._task is task and marker.transaction() is transaction:
                 return marker.scope
         return WorkScope(transaction)
 
@@ -129,7 +132,7 @@ class WorkScope:
         if (marker := self._marker()) is None or not marker.is_open:
             return False
         marker.is_open = False
-        if self._task_id != _get_task_id():
+        if self._task is not _get_task_reference():
             return False
         _current_scopes.set(tuple(filter(_is_open, _current_scopes.get())))
         return True
@@ -142,8 +145,14 @@ class WorkScope:
         later_entries = entries[bisect.bisect(entries, marker.position, key=operator.itemgetter(0)) :]
         for references in marker.promoted_work, *map(operator.itemgetter(1), later_entries):
             all_work += [reference() for reference in references.copy()]
-        work_by_id = {id(work): work for work in all_work if marker in _list_markers(work)}
-        own_ids = self._task_id, _get_task_id()
+        # This visits the work of all transactions, so it avoids the calls of `_list_markers`.
+        work_by_id = {
+            id(work): work
+            for work in all_work
+            for value in gc.get_referents(work)
+            if type(value) is contextvars.Context and marker in value.get(_current_scopes, ())
+        }
+        own_ids = [id(task()) for task in (self._task, _get_task_reference()) if task is not None]
         return [work for work_id, work in work_by_id.items() if work_id not in own_ids]
 
 
@@ -151,9 +160,10 @@ def _is_open(marker: _Marker) -> bool:
     return marker.is_open and marker.transaction() is not None
 
 
-def _get_task_id() -> int:
-    loop = asyncio._get_running_loop()
-    return id(asyncio.current_task(loop)) if loop else 0
+def _get_task_reference() -> "weakref.ref[Any] | None":
+    """Returns the same object for as long as it is kept. Unlike an `id`, it never identifies a later task."""
+    task = asyncio.current_task(loop) if (loop := asyncio._get_running_loop()) else None
+    return None if task is None else weakref.ref(task)
 
 
 def _list_young_work() -> list[Any]:
@@ -279,20 +289,10 @@ def _list_failure_frames(work: list[Any]) -> list[object]:
     return [frame for error in errors if error is not None for frame, _ in traceback.walk_tb(error.__traceback__)]
 
 
-def check_cancelled_tasks(reference: "weakref.ref[Any]", work: list[Any]) -> None:
-    """Fails the transaction `reference` if a task of `work` held it when a shutdown cancelled that task."""
-    tasks = list(filter(is_cancelling, work))
-    # A cancelled task shows its exception only to the garbage collector.
-    errors = [value for value in gc.get_referents(*tasks) if isinstance(value, asyncio.CancelledError)]
-    frames = [frame for error in errors for frame, _ in traceback.walk_tb(error.__traceback__)]
-    if (transaction := reference()) is not None and _is_held_by(transaction, [*filter(_is_pending, tasks), *frames]):
-        transaction._transaction.invalidate(PENDING_WORK_REASON)
-
-
 async def _sleep_in_check(defer_cancellation: Callable[[], bool] | None, delay: float) -> None:
     """Pass None if a shutdown may cancel a holder, which then releases the transaction without doing its part."""
     try:
-        await asyncio.sleep(delay)
+        await sleep_in_call(delay)
     except asyncio.CancelledError:
         if defer_cancellation is None or not defer_cancellation():
             raise
@@ -305,8 +305,17 @@ async def await_release(
     defer_cancellation: Callable[[], bool],
 ) -> bool:
     """Does what `_reachability.await_release` does, for a transaction whose scope has returned `work`."""
-    has_tasks = any(isinstance(value, asyncio.Task) and not value.done() and not value.cancelling() for value in work)
-    sleep = functools.partial(_sleep_in_check, None if has_tasks else defer_cancellation)
+    release_references(asyncio.current_task())
+    # The application has cancelled these itself, so a later shutdown takes no work from them.
+    cancelled_tasks = weakref.WeakSet(filter(is_cancelling, work))
+    if cancelled_tasks and is_runner_closing():
+        cancelled_tasks.clear()
+
+    async def sleep(delay: float) -> None:
+        await _sleep_in_check(defer_cancellation, delay)
+        for cancelled_task in cancelled_tasks:
+            release_references(cancelled_task)
+
     # `wait_for` leaves them in a reference cycle, which may have reached the oldest generation.
     frames = _list_failure_frames(work)
     with _watch_failures(reference, work):

@@ -23,6 +23,7 @@ from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun, is_runner_closing, report_commit_failure
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
+from ._shutdown_references import release_references
 
 __all__ = ["ChangeFeed", "Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
 
@@ -147,6 +148,7 @@ class _Call:
         if not is_runner_closing():
             return False
         self.has_deferred_cancellation = True
+        release_references(asyncio.current_task())
         return True
 
 
@@ -598,8 +600,6 @@ class _TransactionSource(_common.SourceBase):
         del transaction
         work = scope.close(lists_work=reference() is not None)
         _common.check_function_result(result)
-        if call.has_deferred_cancellation:
-            _pending_work.check_cancelled_tasks(reference, work)
         if reference() is not None and not await _pending_work.await_release(
             reference, work, None, call.defer_cancellation
         ):

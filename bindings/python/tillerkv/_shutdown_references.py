@@ -1,0 +1,40 @@
+"""Keeps the references of the tasks that the end of `asyncio.run` cancels.
+
+A cancelled task releases a transaction without having done its part. While its references are kept here, the proof
+that nothing refers to the transaction fails, as it does without a shutdown.
+"""
+
+import asyncio
+import contextvars
+import gc
+import weakref
+from typing import Any
+
+from ._reachability import _list_await_chain
+
+_references_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[Any, list[object]]]
+_references_by_loop = weakref.WeakKeyDictionary()
+
+
+def retain_references(loop: asyncio.AbstractEventLoop, wait_type: type) -> None:
+    """Call this before a cancelled task resumes. It lasts until the tasks that await a `wait_type` have ended."""
+    if loop in _references_by_loop:
+        return
+    references = {task: gc.get_referents(task, *_list_await_chain(task)) for task in asyncio.all_tasks(loop)}
+    _references_by_loop[loop] = references
+    callers = {task for task in references if isinstance(getattr(task, "_fut_waiter", None), wait_type)}
+
+    def remove_caller(task: Any) -> None:
+        callers.discard(task)
+        if not callers:
+            references.clear()
+
+    for task in callers:
+        task.add_done_callback(remove_caller, context=contextvars.Context())
+    remove_caller(None)
+
+
+def release_references(task: "asyncio.Task[Any] | None") -> None:
+    """For a `task` whose work the shutdown has not cut short."""
+    if task is not None and (references := _references_by_loop.get(task.get_loop())):
+        references.pop(task, None)
