@@ -115,7 +115,9 @@ void LeaseState::handle_channel_close(ChannelId channel_id) {
 void LeaseState::extend_lease(Instant now) {
   renewal_time_ = now;
   expiry_ = std::max(expiry_, now - silence_ + duration_);
-  is_extended_ = get_holder_extension() > Duration::zero();
+  // The suspicion timeout is at most min_duration_, which leaves a probe too little time on such slow links.
+  const bool is_link_slow = 2 * detector_.get_round_trip() > min_duration_;
+  is_suspicion_ignored_ = is_link_slow || get_holder_extension() > Duration::zero();
   is_expired_ = is_expired_ && now >= expiry_ + get_holder_extension();
 }
 

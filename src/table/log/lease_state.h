@@ -31,7 +31,7 @@ class LeaseState {
   LeaseState(EventLoop& loop, const ChannelServer& channels, const LogOptions& options, Handlers handlers);
 
   bool is_vacant() const {
-    return is_released_ || channel_id_ == 0 || is_expired_ || (detector_.is_suspected() && !is_extended_);
+    return is_released_ || channel_id_ == 0 || is_expired_ || (detector_.is_suspected() && !is_suspicion_ignored_);
   }
   Duration get_extension() const { return extension_.get_duration(loop_.get_time()); }
   // The channel on which the holder last renewed; 0 if it has closed.
@@ -82,7 +82,7 @@ class LeaseState {
   Duration silence_{};
   bool is_expired_ = true;
   bool is_released_ = false;
-  bool is_extended_ = false;  // At the last renewal.
+  bool is_suspicion_ignored_ = false;  // At the last renewal.
   ChannelId channel_id_ = 0;
   std::uint64_t received_bytes_ = 0;  // On that channel, at the last renewal or detected transfer.
   std::vector<std::string> standbys_;

@@ -1,4 +1,6 @@
 // Links to the log members that are slower than the lease, for every node.
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -35,6 +37,17 @@ class CongestedLogTest : public Scenario {
     EXPECT_LT(get_monitor().get_leader_epoch() - first_epoch, 15U);
   }
 
+  // Returns the number of epochs in the 40 s after a kill of the leader, during which every link has `latency`.
+  std::uint64_t count_epochs_after_kill(DelayDistribution latency) {
+    expect_commit();
+    const std::uint64_t first_epoch = get_monitor().get_leader_epoch();
+    std::swap(get_network().get_options().latency, latency);
+    get_cluster().kill_process(get_leader());
+    run_for(40s);
+    std::swap(get_network().get_options().latency, latency);
+    return get_monitor().get_leader_epoch() - first_epoch;
+  }
+
   // Each link to or from a table server delivers its frames in bursts that are 200 to 900 ms apart.
   void expect_steady_commits_over_stalling_links() {
     SimulatedRandom& random = get_network().get_scheduler().get_random();
@@ -64,6 +77,16 @@ TEST_F(CongestedLogTest, ElectionsEndWhileLinksStallAndArePromptAfterwards) {
 
   wait_until([&] { return get_monitor().get_leader_epoch() > epoch; }, 600ms);
   leader.host->set_paused(false);
+}
+
+TEST_F(CongestedLogTest, ElectionsEndWhenRoundTripExceedsSuspicionTimeout) {
+  EXPECT_LT(count_epochs_after_kill({.minimum = 150ms, .maximum = 200ms}), 14U);
+}
+
+// Expected to fail: living leaders are still replaced several times.
+TEST_F(CongestedLogTest, ExpectedFailureLeaderKeepsLeaseAtRoundTripOfOneSecond) {
+  const std::uint64_t epoch_count = count_epochs_after_kill({.minimum = 400ms, .maximum = 600ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(epoch_count, 3U), "epoch_count");
 }
 
 TEST_F(CongestedLogTest, LeaderThatKeepsPausingIsReplacedDespiteExtension) {

@@ -1,4 +1,6 @@
 // Reservations that hold many or large commits, and many reservations at once.
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -158,6 +160,19 @@ TEST_F(ReservationLimitsTest, RefusedCommitOfSessionIsNotOvertaken) {
   }
 
   for (Future<Version>& commit : commits) EXPECT_TRUE(is_success(wait_for(std::move(commit))));
+}
+
+// Expected to fail: the leader does not learn that the owner of a reservation has disconnected.
+TEST_F(ReservationLimitsTest, ExpectedFailureReservationEndsWithConnectionOfOwner) {
+  const Database database = connect_client(get_follower());
+  // Its connection closes after the reply.
+  reserve_key(database, "hot", 6s);
+  const Duration start_time = get_time();
+
+  require_value(wait_for(set_value(database, "hot", "x")));
+
+  const std::int64_t delay_ms = to_milliseconds(get_time() - start_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ms, 2000), "delay_ms");
 }
 
 TEST_F(ReservationLimitsTest, HeldCommitsDelayNoTransactionOnOtherKeys) {

@@ -252,6 +252,34 @@ TEST_F(TableManagerTest, BoundsLogWhileTwoReplicasAreDisconnected) {
   EXPECT_LE(retained_count, 6500);
 }
 
+// Expected to fail: a new leader counts the log from its own first record.
+TEST(CommitThrottleTest, ExpectedFailureElectionKeepsBoundOfLog) {
+  constexpr std::int64_t kMaxLagBytes = 1000;
+  proto::Topology topology;
+  proto::Shard& shard = *topology.add_shards();
+  for (const char* name : {"first_down", "second_down", "working"}) shard.add_replicas(name);
+  // A lease that starts at `first_index` offers 100 records of kMaxLagBytes. Returns the number that are permitted.
+  const auto count_permitted_records = [&](std::uint64_t first_index) {
+    LogSizeHistory history({first_index, 0}, 1, 1000 * kMaxLagBytes);
+    CommitThrottle throttle(history, kMaxLagBytes);
+    throttle.set_topology(topology);
+    int record_count = 0;
+    for (; record_count < 100; ++record_count) {
+      const std::int64_t offset = record_count * kMaxLagBytes;
+      if (record_count > 0) history.add_sample({first_index + record_count, offset});
+      throttle.record_progress("working", first_index + record_count, offset, Instant());
+      if (offset > throttle.compute_limit().value_or(CommitThrottle::Limit{}).offset) break;
+    }
+    return record_count;
+  };
+  const int first_count = count_permitted_records(1);
+  ASSERT_EQ(first_count, 65);
+
+  const int second_count = count_permitted_records(1 + first_count);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(second_count, 1), "second_count");
+}
+
 TEST(CommitThrottleTest, IgnoresFullReplicaWhileAnotherIsDown) {
   constexpr std::int64_t kMaxLagBytes = 32 << 20;
   const LogSizeHistory history({1, 0}, 1, kMaxLagBytes);
