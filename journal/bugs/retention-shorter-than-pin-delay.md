@@ -5,3 +5,5 @@
 - **Cause:** A client sends its first pin after 100 to 200 ms and assumes a retention of at least 1 s, but the option accepted 1 ms.
 - **Fix:** A table server keeps versions for at least 1 s, whatever the option says. Existing configurations still start.
 - **Tests:** `test_snapshot_outlasts_retention` with 0.001 s.
+- **The simulator's zone faults** still set 600 ms, which no real server permits. In seed 4, a snapshot whose node was cut off expired 672 ms after it had opened, and the checker reported that.
+  They now set 1 s, with which 600 seeds pass. No test shows that a client always delivers its first pin within 1 s if its node is cut off.

@@ -5,6 +5,7 @@
 #include "common/test_hooks.h"
 #include "protocol/failure_domains.h"
 #include "protocol/log_quorum.h"
+#include "protocol/pins.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -127,7 +128,7 @@ ClusterOptions draw_zone_options(SimulatedRandom& random) {
   options.rows.reply_bytes = 300;
   // A move lasts for the retention period. A short one expires the versions that leaderless snapshots ask for.
   if (random.draw_bool(0.7)) {
-    options.table.shard.version_retention = 600ms;
+    options.table.shard.version_retention = kMinVersionRetention;
     options.table.shard.pin_duration = 1s;
     options.workload.leaderless_snapshots_per_second = 0;
   }
