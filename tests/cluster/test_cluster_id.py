@@ -63,11 +63,16 @@ def test_status_and_drain_skip_surviving_node_of_erased_cluster(cluster, reuses_
     spare = cluster.add_server(cluster.tables[0], "spare")
     wait_until(lambda: "adding table server spare" in "".join(cluster.read_logs().values()), "the new server")
 
-    for _ in range(10):
+    def is_spare_listed():
         status = json.loads(cluster.run_command("status", "--json").stdout)
         assert status["cluster_id"] == cluster.cluster_id
-        assert spare.address in [table["address"] for table in status["tables"]]
         assert any(survivor.address in problem for problem in status["problems"])
+        return spare.address in [table["address"] for table in status["tables"]]
+
+    # The leader logs that line before it appends the topology.
+    wait_until(is_spare_listed, "the topology with the new server")
+    for _ in range(10):
+        assert is_spare_listed()
     result = cluster.run_command("drain", "spare")
     assert result.returncode == 0, result.stderr
     assert "table server spare is drained" in "".join(cluster.read_logs().values())

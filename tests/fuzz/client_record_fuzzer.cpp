@@ -23,11 +23,17 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const OutcomeSet& outcomes = record->get_outcomes(sequence);
   if (const auto outcome = outcomes.find_outcome(sequence, overflow_row); outcome && !*outcome) {
     record->add_outcome("client", {.sequence = sequence, .version = 7}, mutations);
-    CHECK(outcomes.needs_overflow_row(sequence) || outcomes.find_outcome(sequence, "").value().has_value());
+    if (record->is_deleted() && is_session_sequence(sequence)) {
+      // A tombstone stores no outcome of a fenced session. The last check shows that the sequence is never reused.
+      CHECK(mutations.empty() && record->encode_row(buffer) == row);
+    } else {
+      CHECK(outcomes.needs_overflow_row(sequence) || outcomes.find_outcome(sequence, "").value().has_value());
+    }
   }
   record->discard_outcomes("client", 1, sequence, mutations);
   CHECK(outcomes.find_outcome(sequence, "").value().value().error_code == ErrorCode::outcome_discarded);
   record->open_session("client", 1, mutations);
   CHECK(visit_mutations(mutations, [](const Mutation&) {}));
+  CHECK(record->get_first_sequence() > sequence);
   return 0;
 }

@@ -122,6 +122,9 @@ def test_cancelled_consumer_returns_its_messages_unused(db, shared_cluster, conc
 def test_cancellation_between_two_attempts_of_a_run_uses_no_attempt(db, shared_cluster, cache_ranges):
     async def cancel_consumer():
         async def cause_conflict(tx, message):
+            if consumer.cancelling():
+                # If no step of the run has suspended, the second attempt precedes the cancellation, and must not fail.
+                await asyncio.Event().wait()
             await tx.get(b"gold")
             db.run(lambda other: other.add(b"gold", 1))
             tx.set(b"gold", b"")
