@@ -15,12 +15,23 @@ alternating between the two commits. Every run verified its data, and had no ele
 
 The ranges overlap, so three runs show no cost. The median of the peaks is 5% lower.
 
-Not measured: the stall of cached sessions after a leader's pause, sessions with caller-owned sequences, which now make one commit in each round trip, and cached `snapshot=True` reads, which now go to the servers.
+The same command then alternated with 5a8b994c, on a VM whose host was contended: its vCPUs waited for 4 to 309 s in a run. Every run verified its data.
+
+| | 6a666fef (0.3.0) | 5a8b994c |
+| --- | --- | --- |
+| Stateless peak, thousands of commits/s | 115; 214; 243 | 218; 173; 257 |
+| Median latency at 60,000 commits/s, ms | 14; 2.4; 9.2 | 4.7; 15; 2.4 |
+| The vCPUs' wait, s | 309; 78; 71 | 86; 186; 4 |
+
+The figures follow that wait, so they could show only a large cost, and show none.
+
+Not measured: the key parity by itself, sessions with caller-owned sequences, which now make one commit in each round trip, and cached `snapshot=True` reads, which now go to the servers.
 
 ## On 46 separate machines
 
 0.3.0 and f9ce13f2 ran on the machines of [run A's type](time-breakdown.md), each on a new cluster, with cached sessions. Three alternations were planned, but a mistake in the driving script ended them after three runs,
 in the order of the columns. The leader's machine differed between the runs, so **these figures neither show nor exclude a cost.** All data was verified.
+f9ce13f2 still had a limit on the leader's bytes in flight, which b06f8b96 removed.
 
 | | f9ce13f2 | 6a666fef | f9ce13f2 |
 | --- | --- | --- | --- |

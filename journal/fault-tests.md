@@ -567,3 +567,14 @@ the README lists it. The test now starts its faults after that load.
 
 They do not cover power loss, partitions, S3, TLS, the refill of a lost range from an archive, or queues together with file damage or restores.
 `chaos` opens owner leases, but no run has shown that it catches a bug in them.
+
+## Failures of the full test run at 15a4a3c5
+
+The machine had a load of over 100. Each failure was in a test, whose replacement [a model checked](fix-reviews/last-fixes-second-round.md).
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_cancellation_between_two_attempts_of_a_run_uses_no_attempt` | If every step of the run finished before it was awaited, the second attempt ran before the consumer got its cancellation. Its reads were current, so its exception rightly counted. On one core, 3 of 4 series of up to 150 runs failed | A second attempt waits instead of failing. 600 of 600 runs then passed |
+| `test_status_and_drain_skip_surviving_node_of_erased_cluster` | It waited for a log line that the leader writes before it appends the topology | It also waits for the first `status` that lists the server. Each poll keeps the other assertions |
+| `fuzz_client_record` | The fuzzer reached a tombstone for the first time. That stores no outcome of a fenced session, by design, which the check did not know | It requires such a row to stay unchanged, and for every row that the next session starts above the sequence |
+| `simulation_zone_seeds` | Seed 4 had a version retention of 600 ms, less than a client's failover, and less than the 1 s that servers enforce | The retention is 1 s |

@@ -52,7 +52,7 @@ The parts of A's mean commit in the leader and the log are from the run with lon
   the few large servers of the manual's sizing, which these machines' disks of 24 GiB cannot show.
 - **The log members also hold rows.** They took their share of the import, and then all system rows and guild banks. One filled its disk. Its log role then went to a server with one core, which saturated and was declared dead.
 - **With 46, the leader's machine.** Its `lease` thread limits opening, takeover and the peak, and waits for a core for a fifth of the time. [leader-machine.md](leader-machine.md) has its profile.
-- **The election storm is a bug.** While the import congested the log members, 215 epochs followed each other in 138 s, with up to 12 s without a commit.
+- **The election storm is a bug.** While the import congested the log members, 215 epochs followed each other in 138 s, with up to 12 s without a commit. It is partly fixed, and a known issue of the README. Run B was not repeated.
 
 Not traced: why a loader sent only half of its link's rate. Copies of large shards between the nearly full disks also failed and restarted 162 times, for lack of old versions.
 

@@ -18,7 +18,10 @@ The testers of 0.3.0 and of the earlier releases left a script for most bugs tha
 | `--duration 60` | All five promises held |
 | `--duration 45 --faults lose-table` | All five promises held through 7 lost table servers, in 5,211,751 commits. The longest outage was 650 ms |
 
-## Not tested by a second tester
+## The second round
 
-- The last fix of each of these: damage in an unflushed imported file, the end of `asyncio.run`, and imports that starve a rebuild.
-- No record of clients' requests was checked after the last fix. The last one is in [leader-and-nodes.md](leader-and-nodes.md).
+Three new testers took [the core](core-at-779e0612.md), [the clients](clients-at-779e0612.md) and [the operator's tools](operator-tools-at-779e0612.md) at 779e0612, and found 24 bugs.
+Others then attacked the fixes to [the row store](row-store-second-round.md), [the clients](clients-second-round.md), [the archives](archives-second-round.md), [the leader and the log](leader-and-log-second-round.md),
+and [the last fixes](last-fixes-second-round.md). Each of the first four found further bugs, among them regressions.
+
+No second tester saw the row store's last fixes (0253852d, f9ce13f2, 7d2faf75, 965a4173), or the last change to an import's wait for the archive (69543485).

@@ -1,0 +1,3 @@
+# Review of the last fixes of the second round
+
+In progress.
