@@ -8,6 +8,8 @@ Found by a model that read the code, and in further forms by a model acting as t
   A first fix looked for the task's `CancelledError`, which `gather` or an `except` clause removes. Another looked for tasks only at the start of the check.
 - **Fix.** One rule replaces both. Before any cancelled task resumes, `_shutdown_references.py` copies the references of all tasks, so the usual proof still finds the holder.
   It omits the calling task, a task whose cancellation the library has deferred, and one that the application had cancelled when the check began.
+  That omission was a regression, which a further tester found and fixed: a forgotten task that awaited its own `run` committed half in 37 of 40 timings.
+  Raising the deferred cancellation now keeps the variables of that task's callers, and 0 of 40 do. No other tester has seen this part.
 - **Tests.** `test_end_of_asyncio_run_hides_no_unawaited_task`, `test_end_of_asyncio_run_releases_no_transaction`, `test_end_of_asyncio_run_commits_beside_harmless_task`.
 - **Cost.** The variables of cancelled tasks live until the tasks with a pending call have ended. Time was not measured.
   A function that has cancelled a holder itself, without awaiting it, can fail if it is reading at the shutdown. That is reported.

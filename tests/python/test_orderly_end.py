@@ -325,6 +325,10 @@ async def read_until_shutdown(tx):
     while not asyncio.current_task().cancelling():
         await tx.get(b"other")
 
+async def write_after_own_run(db, tx):
+    await db.run(read_until_shutdown)
+    tx.set(b"credit", b"1")
+
 async def exit_during_work(db, form, start_work):
     async def write(tx):
         tx.set(b"gold", b"1")
@@ -420,8 +424,9 @@ def test_end_of_asyncio_run_hides_no_unawaited_task(db, shared_cluster, has_mist
         "asyncio.get_running_loop().call_soon(lambda: asyncio.create_task(asyncio.sleep(3600, tx)))",
         "asyncio.gather(asyncio.sleep(3600, tx))",
         "asyncio.create_task(suppress_cancellation(tx))",
+        "asyncio.create_task(write_after_own_run(db, tx))",
     ],
-    ids=["callback", "gather", "suppression"],
+    ids=["callback", "gather", "suppression", "own_run"],
 )
 def test_end_of_asyncio_run_releases_no_transaction(db, shared_cluster, form, work):
     statement = f"await exit_during_work(db, {form!r}, lambda tx: {work})"

@@ -7,6 +7,8 @@ that nothing refers to the transaction fails, as it does without a shutdown.
 import asyncio
 import contextvars
 import gc
+import inspect
+import traceback
 import weakref
 from typing import Any
 
@@ -20,7 +22,9 @@ def retain_references(loop: asyncio.AbstractEventLoop, wait_type: type) -> None:
     """Call this before a cancelled task resumes. It lasts until the tasks that await a `wait_type` have ended."""
     if loop in _references_by_loop:
         return
+    references: dict[Any, list[object]]
     references = {task: gc.get_referents(task, *_list_await_chain(task)) for task in asyncio.all_tasks(loop)}
+    references[None] = []  # Only the end of the last caller empties it.
     _references_by_loop[loop] = references
     callers = {task for task in references if isinstance(getattr(task, "_fut_waiter", None), wait_type)}
 
@@ -38,3 +42,12 @@ def release_references(task: "asyncio.Task[Any] | None") -> None:
     """For a `task` whose work the shutdown has not cut short."""
     if task is not None and (references := _references_by_loop.get(task.get_loop())):
         references.pop(task, None)
+
+
+def create_deferred_cancellation() -> asyncio.CancelledError:
+    """Keeps the variables of the callers, which the result ends before they have done their part."""
+    if references := _references_by_loop.get(asyncio.get_running_loop()):
+        for frame, _ in traceback.walk_stack(inspect.currentframe()):
+            if frame.f_code.co_flags & (inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR):
+                references[None].extend(frame.f_locals.values())
+    return asyncio.CancelledError()

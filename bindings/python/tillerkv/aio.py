@@ -23,7 +23,7 @@ from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun, is_runner_closing, report_commit_failure
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
-from ._shutdown_references import release_references
+from ._shutdown_references import create_deferred_cancellation, release_references
 
 __all__ = ["ChangeFeed", "Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
 
@@ -389,7 +389,7 @@ class Transaction(_Reader, _common.TransactionBase):
                 raise
             report_commit_failure(error)
         if call.has_deferred_cancellation:
-            raise asyncio.CancelledError
+            raise create_deferred_cancellation()
         return version
 
     def _start_commits(
@@ -508,14 +508,14 @@ class _TransactionSource(_common.SourceBase):
                     next_attempt = await _wait_for(attempt.finish_attempt(False), call, self._is_cached)
                     if next_attempt is None:
                         if call.has_deferred_cancellation:
-                            raise asyncio.CancelledError
+                            raise create_deferred_cancellation()
                         return result
                 attempt = next_attempt
         except BaseException as error:
             if attempt is not None:
                 attempt.abandon_run()
             if isinstance(error, Exception) and call is not None and call.has_deferred_cancellation:
-                run.interrupt_run(attempt, cancellation := asyncio.CancelledError())
+                run.interrupt_run(attempt, cancellation := create_deferred_cancellation())
                 run.report_failure(error, record is not None)
                 raise cancellation
             if not isinstance(error, (Exception, GeneratorExit)):
