@@ -64,6 +64,9 @@ def test_lease_of_a_cancelled_call_ends(shared_cluster, client_id):
             with shared_cluster.pause_servers(shared_cluster.get_table_addresses()):
                 opening = asyncio.create_task(db.open_lease(client_id, ttl=600))
                 await asyncio.sleep(0)
+                # A call that is cancelled before the client's thread has sent it opens no lease.
+                with pytest.raises(tillerkv.Error):
+                    await db.snapshot(timeout=0.02)
                 opening.cancel()
             states = (record.is_live async for record in changes if record.name == client_id)
             assert [await anext(states), await anext(states)] == [True, False]
