@@ -578,3 +578,6 @@ The machine had a load of over 100. Each failure was in a test, whose replacemen
 | `test_status_and_drain_skip_surviving_node_of_erased_cluster` | It waited for a log line that the leader writes before it appends the topology | It also waits for the first `status` that lists the server. Each poll keeps the other assertions |
 | `fuzz_client_record` | The fuzzer reached a tombstone for the first time. That stores no outcome of a fenced session, by design, which the check did not know | It requires such a row to stay unchanged, and for every row that the next session starts above the sequence |
 | `simulation_zone_seeds` | Seed 4 had a version retention of 600 ms, less than a client's failover, and less than the 1 s that servers enforce | The retention is 1 s |
+
+The next run, at 31df49d9, failed `test_lease_of_a_cancelled_call_ends`, which no second model has checked. It expects the lease of a cancelled `open_lease` to open and end.
+By reading, a call that is cancelled before the client's thread has sent it now opens none, which is right. The test first lets a later call time out on that thread. Its assertion is unchanged, and it passed 240 runs on one core.

@@ -22,6 +22,9 @@ The testers of 0.3.0 and of the earlier releases left a script for most bugs tha
 
 Three new testers took [the core](core-at-779e0612.md), [the clients](clients-at-779e0612.md) and [the operator's tools](operator-tools-at-779e0612.md) at 779e0612, and found 24 bugs.
 Others then attacked the fixes to [the row store](row-store-second-round.md), [the clients](clients-second-round.md), [the archives](archives-second-round.md), [the leader and the log](leader-and-log-second-round.md),
-and [the last fixes](last-fixes-second-round.md). Each of the first four found further bugs, among them regressions.
+and [the last fixes](last-fixes-second-round.md). Each found further bugs, and each found a regression.
 
-No second tester saw the row store's last fixes (0253852d, f9ce13f2, 7d2faf75, 965a4173), or the last change to an import's wait for the archive (69543485).
+No second tester saw the row store's last fixes (0253852d, f9ce13f2, 7d2faf75, 965a4173), the last change to an import's wait for the archive (69543485), or the last one to the end of `asyncio.run`.
+
+The 161 scripts of 0.3.0's bugs ran again on 31df49d9, on an overloaded machine. 158 passed, none failed, and three did not get past their set-up. Those for overlapping damage and for imports that starve a rebuild then passed alone.
+The one for `purge` triggers a compaction in its own set-up, also on 0.3.0. An adapted copy fails on 0.3.0, and passed on 779e0612.
