@@ -530,6 +530,7 @@ This review is model-labelled. Its model wrote none of the changes, and made the
 | `test_prefix_restore_needs_force_once_later_commits_are_unknown` | It failed once while servers were paused at random. By inspection, `trim_log` returned once one log member had trimmed, and the restore then read another. | It waits for every member. |
 | Seed 1386 of the simulator | The workload deleted a client without resolving a resent commit whose first copy was never sent. | It resolves that commit. |
 | `test_damaged_level0_footer.py`, `test_initialization.py` | None: their fixed sleeps could only make them pass too early. | They wait for the rebuild, and for the connections to the seed. |
+| `test_forced_restore_is_repeated_after_its_publication` | The killed restore had already repeated its last request, which the test's proxy read only after it had begun to allow that request. The restore was then complete. Forcing this order gave CI's error. | The proxy discards that request from a closed connection. With the forced order, the test passes. |
 | `chaos` with `lose-table` and with zone faults | Not reproduced: 6 and 4 runs passed with all processes on one core of a busy machine. | None |
 
 ## Model comparisons on real processes

@@ -18,9 +18,18 @@ from test_standby_cluster import archive_uncopied_import
 FINISH_REQUEST = re.compile(rb"\x08\x02\x11.{8}\x18", re.DOTALL)
 
 
+def has_peer_closed(connection):
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
+
+
 @contextlib.contextmanager
 def start_node_proxy(node):
-    """Makes `node` advertise a proxy, which discards FINISH requests until `allows_finish` is set."""
+    """Makes `node` advertise a proxy, which discards FINISH requests until `allows_finish` is set.
+
+    It always discards those of a closed connection: a killed process can leave a repetition unread in the socket.
+    """
     host, port = node.address.split(":")
 
     class Handler(socketserver.BaseRequestHandler):
@@ -28,7 +37,8 @@ def start_node_proxy(node):
             with contextlib.suppress(OSError), socket.create_connection((host, int(port))) as upstream:
                 peers = {self.request: upstream, upstream: self.request}
                 while data := (source := select.select(peers, [], [])[0][0]).recv(1 << 16):
-                    if source is self.request and not proxy.allows_finish and FINISH_REQUEST.search(data):
+                    is_finish = source is self.request and FINISH_REQUEST.search(data)
+                    if is_finish and (not proxy.allows_finish or has_peer_closed(source)):
                         proxy.has_discarded_finish.set()
                         return
                     peers[source].sendall(data)
