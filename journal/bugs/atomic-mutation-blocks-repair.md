@@ -7,3 +7,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** A stopped replica accepts any source that is not behind it, at a version that the source chooses. The replica that is
   furthest behind can therefore always repair itself, and then serves the others.
 - **Test.** `RangeRepairTest.RepairsReplicasThatAtomicMutationsOfDamagedRowsHaveStopped`.
+- **Cost.** None known. Not measured.

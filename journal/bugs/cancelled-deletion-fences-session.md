@@ -6,3 +6,4 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** The cancellation ended only the wait. After a conflict, the client sent a new deletion with the newer generation.
 - **Fix.** `Database::delete_client` takes a stop token, and sends no new deletion after a stop request. Both Python interfaces request the stop.
 - **Test.** `test_cancelled_call_fences_no_newer_session`.
+- **Cost.** None known. Not measured.

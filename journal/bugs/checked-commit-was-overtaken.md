@@ -8,3 +8,4 @@ Found by a model acting as tester (model-labelled), before any release had the b
 - **Fix.** Later commits, the session's later runs and closes wait for the checks that are in progress on their event loop.
 - **Test.** `test_later_calls_and_close_wait_for_the_check_of_a_commit`.
 - **Later.** [Cancellations and a `close` still broke the order](cancelled-commit-overtook-check.md).
+- **Cost.** A later commit or close can wait for a check on its event loop. Not measured.

@@ -11,3 +11,5 @@ archive's last time, which is later than the last commit on an idle cluster.
 **Fix.** It compares the first record with the archive's stored times, and refuses the times from that of the affected commit on.
 
 **Test.** `TimeTrackerTest.RefusesTimesOfIdleClusterWhoseClockWasBehindDuringAbsenceOfWriter`.
+
+**Cost.** `--time` refuses the affected times; `--version` still selects them. Not measured.

@@ -7,3 +7,4 @@
 - **Fix:** After a gap, every follower ranks a source with an unreadable record last. That also spares a shard replica a needless copy. The source now
   [repairs the record](old-log-damage-stays-unrepaired.md) too.
 - **Test:** `NewMemberCatchesUpBesideUnreadableRecord`.
+- **Cost:** None known. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** A file with more than 8,000 dots is refused. That allows about 2,600 IPv4 addresses.
 
 **Tests.** `test_deeply_nested_key_is_refused`, below and above the limit.
+
+**Cost.** A configuration file is limited to 8,000 dots. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** The publication fails with `conflict` while a lost shard lacks usable servers, and the importer's next query chooses others. Every topology that a request has produced is validated, and an invalid one is returned as an error.
 
 **Tests.** `ImportStepsTest.RefillIsNotPublishedOnRetiredServer`, `ImportStepsTest.RangeThatWasLostAfterTheLastQueryIsNotPublishedWithoutReplicas`.
+
+**Cost.** One validation per changed topology, and a repeated publication after such a drain. Not measured.

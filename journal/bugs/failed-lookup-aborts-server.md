@@ -7,3 +7,4 @@ Found by a model acting as tester (model-labelled).
   absent file.
 - **Fix.** The store's file system has its own `FileExists`, for which only ENOENT means absent.
 - **Test.** `SingleFaultTest.KeepsEveryRow` with `access_EUCLEAN` and `access_ESTALE`.
+- **Cost.** None known. Not measured.

@@ -9,3 +9,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The store reopens and reads again. Only confirmed damage counts as absent records. A store that has passed the gap
   follows the log from its position.
 - **Test.** `RepairTest.RepeatsFailedReadOfSavedRecords`.
+- **Cost.** The store reopens after such a read. Not measured.

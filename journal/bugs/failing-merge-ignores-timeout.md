@@ -9,3 +9,5 @@
 **Fix.** The timeout runs from the first error until a further replica has sealed a shard.
 
 **Tests.** `ImportTest.MergeThatKeepsFailingEndsAtTimeout`.
+
+**Cost.** None known. Not measured.

@@ -9,3 +9,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The repair now flushes an unconditional range tombstone over the block's keys before it empties the block, and copies
   the whole range. See [range-repair.md](../range-repair.md).
 - **Test.** `BlockRepairTest.AllTiersMatchModel`, which ends with a replay.
+- **Cost.** A flush before each repair, and the copy of the whole range. Not measured.

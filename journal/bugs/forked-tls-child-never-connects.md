@@ -9,3 +9,5 @@
 **Fix.** `OpenSslLock` also covers those three. Records are still encrypted outside it.
 
 **Tests.** `OpenSslLockTest`. It shows that each of them waits for the lock; the race itself showed only on real processes.
+
+**Cost.** A `fork` also waits for the first OpenSSL call of a thread, its exit, and the freeing of objects. Not measured.

@@ -6,3 +6,4 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** That call waited for its operation directly, and not through `wait_for`.
 - **Fix.** It uses `wait_for`.
 - **Test.** `test_pending_snapshot_lets_other_greenlets_run`.
+- **Cost.** None known. Not measured.

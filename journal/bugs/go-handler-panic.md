@@ -6,3 +6,4 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** Each handler has its own goroutine, which reported its end only on a normal return.
 - **Fix.** A deferred function logs either as a failed attempt, as the other languages do with an exception, and releases the claim.
 - **Test.** `TestPanicOrGoexitOfAHandlerFailsOnlyItsAttempt`.
+- **Cost.** None known. Not measured.

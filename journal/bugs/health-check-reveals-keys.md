@@ -9,3 +9,5 @@
 **Fix.** The endpoint omits everything between a description's first and last quotation mark. Every key in a message is quoted, so this also covers lost ranges, a store's errors and the summaries of older log members.
 
 **Tests.** `DiagnosisTest.ReadinessNamesNoKey`.
+
+**Cost.** The endpoint omits the quoted part of a description; `status` shows it. Not measured.

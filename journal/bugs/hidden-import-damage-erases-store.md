@@ -7,3 +7,4 @@
   reaches the block. A flush of under 200 ms hid this, because reads keep the previous state for that long.
 - **Fix:** If the repetition names no table, the store is only reopened, as after the compaction of a damaged table. A later read or scrub finds the block in its table.
 - **Test:** `NeedsNoErasureIfLaterWritesHideDamageOfIngestedFile`.
+- **Cost:** The damaged block stays until a read or scrub finds it. Not measured.

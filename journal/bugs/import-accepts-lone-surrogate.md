@@ -9,3 +9,5 @@
 **Fix.** The line is refused, with a message that names the escape to use.
 
 **Tests.** `test_bad_line_is_named_and_reserves_nothing`.
+
+**Cost.** Such a line needs another escape. Not measured.

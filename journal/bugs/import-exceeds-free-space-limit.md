@@ -9,3 +9,5 @@
 **Fix.** It measures the disk, and leaves room for one such file from each of the four writing threads.
 
 **Tests.** `StagingSpaceTest.LeavesRoomForTheFilesOfAllWriters`.
+
+**Cost.** An import is refused earlier on a nearly full disk. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** From cluster version 4 on, a topology difference holds only the changed jobs, and of an active job only the changed parts. A step that would take the topology above a third of the frame limit is refused.
 
 **Tests.** `ImportStepsTest.DifferenceOfOneStepOmitsOtherPartsAndJobs`, `ImportStepsTest.PartsBeyondTheSizeOfAFrameAreRefused`.
+
+**Cost.** A change of the protocol, behind cluster version 4, and a limit on the size of the topology. Not measured.

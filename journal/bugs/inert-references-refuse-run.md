@@ -7,3 +7,4 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** Only the frames of ended calls were exempt. The rewrite that introduced this rule had deleted the tests of the first and third case.
 - **Fix.** `_inert_objects.py` lists every kind of holder that runs no more code. A pool's work item is exempt once its future is done, whatever its thread does.
 - **Test.** `test_correct_function_commits`, `test_pool_thread_may_stall_after_its_result`.
+- **Cost.** None known. Not measured.

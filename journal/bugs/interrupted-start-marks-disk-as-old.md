@@ -7,3 +7,4 @@
   new incarnation, so the marker then contradicted the state.
 - **Fix:** Every start erases a marker that matches the state first.
 - **Test:** `InterruptedUnverifiedStartMarksNoDiskAsOld`, which interrupts each file operation.
+- **Cost:** None known. Not measured.

@@ -8,3 +8,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The replica keeps the retired segments of each purge version, and a purge waits only for its own. New segments start
   small again after a purge.
 - **Test.** `PurgeTest.CompletesWhileLaterPurgesStart`.
+- **Cost.** A list of retired segments for each purge in progress. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** Such a word is quoted as `$'...'`, in which the shell undoes those escapes. The `trust` command that `status` prints uses the same function.
 
 **Tests.** `TextTest.QuotesShellMetacharacters`.
+
+**Cost.** Such a command needs a shell that supports `$'...'`. Not measured.

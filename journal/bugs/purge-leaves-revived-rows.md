@@ -8,3 +8,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The repair erases all keys of the block first. Ranges that an earlier release left in that state are erased after the
   upgrade, and a purge waits for that.
 - **Test.** `RangeRepairTest.RepairRevivesNoRowOfUnassignedRange` and `ErasesUnassignedRangeThatEarlierReleaseDistrusted`.
+- **Cost.** A purge can wait for that erasure after the upgrade. Not measured.

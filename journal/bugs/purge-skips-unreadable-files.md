@@ -8,3 +8,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** Such a file is listed as covering all keys. No import uses it, the end of its job removes it, and a purge waits for
   that. A purge also waits while an unlisted table exists.
 - **Test.** `PurgeTest.ListsUnreadableStagedFileWithAllKeys` and `WaitsForRemovalOfUnlistedTable`.
+- **Cost.** A purge can wait for the end of an import job. Not measured.

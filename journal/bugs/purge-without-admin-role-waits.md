@@ -6,3 +6,4 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** It took the table servers' refusal for a missing reply.
 - **Fix.** `permission_denied` from a table server ends the command.
 - **Test.** `test_purge_without_admin_role_is_refused`.
+- **Cost.** None known. Not measured.

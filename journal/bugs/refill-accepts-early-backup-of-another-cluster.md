@@ -9,3 +9,5 @@
 **Fix.** It also compares the cluster's name, which they hold. Two clusters with one name remain indistinguishable by such a backup.
 
 **Test.** `test_lost_shard_restore_accepts_backup_only_on_its_own_cluster`, with the stored backup of each release.
+
+**Cost.** Such a backup is refused if the name of the cluster differs. Not measured.

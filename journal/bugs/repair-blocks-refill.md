@@ -8,3 +8,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The repair of a block erases its range and leaves no mark. A mark on unassigned keys, as from an earlier release, is
   erased with its rows before the next record. An import removes the mark of a range that it completes.
 - **Test.** `RangeRepairTest.RepairRevivesNoRowOfUnassignedRange` and `ErasesUnassignedRangeThatEarlierReleaseDistrusted`.
+- **Cost.** None known. Not measured.

@@ -7,3 +7,4 @@ Found by a model acting as tester (model-labelled), before any release had the b
 - **Cause.** `CommitOrder` listed a commit when it left the session's queue, which a timeout lets it do out of order.
 - **Fix.** A commit gets its position at the first call of `commit`, and the list is sorted by it.
 - **Test.** `SessionTest.RepeatedCommitsKeepTheirOrderIfTheirTimeoutsExpireInReverse`.
+- **Cost.** A sort of the pending commits. Not measured.

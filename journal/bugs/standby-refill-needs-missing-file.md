@@ -9,3 +9,5 @@
 **Fix.** If that version is inside a closed gap, the follower loads all rows of the newest version.
 
 **Test.** `test_follower_reloads_if_refill_of_standby_cluster_needs_missing_row_file`.
+
+**Cost.** The follower loads all rows instead of one range. Not measured.

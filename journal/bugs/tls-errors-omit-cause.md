@@ -9,3 +9,5 @@
 **Fix.** Each names its cause and the remedy.
 
 **Tests.** `test_unusable_credentials_are_explained`.
+
+**Cost.** None known. Not measured.
