@@ -13,5 +13,15 @@ Found by a model that read the code, and in further forms by a model acting as t
 - **Tests.** `test_end_of_asyncio_run_hides_no_unawaited_task`, `test_end_of_asyncio_run_releases_no_transaction`, `test_end_of_asyncio_run_commits_beside_harmless_task`.
 - **Cost.** The variables of cancelled tasks live until the tasks with a pending call have ended. Time was not measured.
   A function that has cancelled a holder itself, without awaiting it, can fail if it is reading at the shutdown. That is reported.
-- **Open.** The rule does not apply if no task is waiting for a run or a commit at the shutdown, because asyncio has no hook for it. A function or block that suppresses its own cancellation then commits what it has written.
-  No fix was tried. A sentinel task would see the shutdown, but would block programs that wait for `all_tasks()`. `test_function_that_suppresses_the_shutdown_hides_no_cancelled_task` is an expected failure.
+
+## If the function suppresses its cancellation
+
+Found by the model that wrote the fix above (model-labelled).
+
+- **Symptom.** A function or block caught the shutdown's `CancelledError` and returned. It committed without its forgotten task. An explicit `commit()` did the same.
+- **Cause.** The library saw a shutdown only when that cancelled one of its own waits.
+- **Fix.** The shutdown first calls `asyncio.all_tasks`, which asks each registered task for its loop. `_shutdown_observer.py` registers one object, by asyncio's documented `_register_task`,
+  that names no loop and so is never listed. A real sentinel task would block programs that wait for `all_tasks()`. This replaces the earlier trigger.
+  The references now also last until each task with an uncommitted transaction has ended. For an explicit commit, its usual check of holders runs at that moment.
+- **Tests.** `test_function_that_suppresses_the_shutdown_hides_no_cancelled_task`, `test_commit_after_a_suppressed_shutdown_fails_if_it_cancelled_a_holder`. Ten cases failed before.
+- **Cost.** Such a commit also fails if the program would have cancelled the holder itself afterwards. The caller gets the error. Time was not measured.

@@ -351,6 +351,27 @@ async def exit_during_work(db, form, start_work):
     asyncio.create_task(write_block() if form == "block" else db.run(write))
     await has_started.wait()
 
+async def exit_before_commit(db, form, start_work):
+    async def write(tx):
+        tx.set(b"gold", b"1")
+        start_work(tx)
+        await asyncio.sleep(0)
+        has_started.set()
+        await suppress_cancellation(None)
+        await asyncio.gather(*asyncio.all_tasks() - {{asyncio.current_task()}}, return_exceptions=True)
+
+    async def write_block():
+        async with db.begin() as tx:
+            await write(tx)
+
+    async def write_and_commit():
+        await write(tx := db.begin())
+        await tx.commit()
+
+    has_started = asyncio.Event()
+    asyncio.create_task(db.run(write) if form == "run" else write_block() if form == "block" else write_and_commit())
+    await has_started.wait()
+
 async def cancel_run_and_exit(db):
     async def read_and_write(tx):
         has_started.set()
@@ -449,9 +470,25 @@ def test_end_of_asyncio_run_commits_beside_harmless_task(db, shared_cluster, sta
     assert (result.returncode, db.snapshot().get(b"gold")) == (0, b"1"), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no code of the library sees that shutdown start")
 def test_function_that_suppresses_the_shutdown_hides_no_cancelled_task(db, shared_cluster):
     statement = "await exit_during_work(db, 'suppressing_run', lambda tx: asyncio.create_task(asyncio.sleep(3600, tx)))"
     result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
     if db.snapshot().get(b"gold") is not None:
         pytest.fail(f"the run committed without its cancelled task: {result.stderr}")
+
+
+@pytest.mark.parametrize("form", ["run", "block", "commit"])
+@pytest.mark.parametrize(
+    "work, expected",
+    [
+        ("asyncio.gather(asyncio.sleep(3600, [tx]))", None),
+        ("asyncio.create_task(suppress_cancellation(tx))", None),
+        ("asyncio.create_task(write_after_own_run(db, tx))", None),
+        ("asyncio.create_task(asyncio.sleep(3600))", b"1"),
+    ],
+    ids=["gather", "suppression", "own_run", "unrelated"],
+)
+def test_commit_after_a_suppressed_shutdown_fails_if_it_cancelled_a_holder(db, shared_cluster, form, work, expected):
+    statement = f"await exit_before_commit(db, {form!r}, lambda tx: {work})"
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    assert (db.snapshot().get(b"gold"), "InvalidArgumentError" in result.stderr) == (expected, not expected)

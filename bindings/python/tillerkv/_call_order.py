@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Generator
 from typing import Any
 
 from ._interruption import is_runner_closing
-from ._shutdown_references import retain_references
 
 
 class CallWait(asyncio.Future[None]):
@@ -20,8 +19,6 @@ class CallWait(asyncio.Future[None]):
     def cancel(self, msg: object = None) -> bool:
         if not is_runner_closing():
             self.has_early_cancellation = True
-        elif not self.get_loop().is_running():
-            retain_references(self.get_loop(), CallWait)
         return not isinstance(self, Turn) and super().cancel(msg)
 
 

@@ -3,12 +3,12 @@
 import asyncio
 import atexit
 import contextlib
-import inspect
 import logging
 import os
+import sys
 import threading
 import traceback
-from types import CodeType
+from types import CodeType, FrameType
 from typing import NamedTuple
 
 from . import _native
@@ -99,9 +99,21 @@ def report_commit_failure(error: Exception) -> None:
 
 def is_runner_closing() -> bool:
     """True while the end of `asyncio.run` waits for the tasks that it has cancelled."""
-    return any(
-        frame.f_code is asyncio.Runner.close.__code__ for frame, _ in traceback.walk_stack(inspect.currentframe())
-    )
+    return _find_closing_frame() is not None
+
+
+def find_closing_runner() -> asyncio.Runner | None:
+    frame = _find_closing_frame()
+    return frame.f_locals["self"] if frame else None
+
+
+def _find_closing_frame() -> FrameType | None:
+    frame = sys._getframe(1)
+    while frame.f_code is not asyncio.Runner.close.__code__:
+        if frame.f_back is None:
+            return None
+        frame = frame.f_back
+    return frame
 
 
 def _get_caller_id() -> int:

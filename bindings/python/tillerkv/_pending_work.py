@@ -71,12 +71,13 @@ class _Marker:
 class WorkScope:
     """Identifies the work that a task starts between its creation or first use of a transaction, and `close`."""
 
-    __slots__ = ("_marker", "_task")
+    __slots__ = ("_marker", "_task", "_has_interrupted_holder")
 
     def __init__(self, transaction: TransactionBase) -> None:
         marker = _Marker(transaction, self)
         self._marker = weakref.ref(marker, _open_scopes.discard)
         self._task = _get_task_reference()
+        self._has_interrupted_holder = False
         _open_scopes.add(self._marker)
         older_markers = _current_scopes.get()[-_MAX_SCOPE_COUNT:]
         _current_scopes.set((*filter(_is_open, older_markers), marker))
@@ -98,6 +99,8 @@ class WorkScope:
 
     def close_at_commit(self, transaction: TransactionBase) -> list[Any]:
         """Returns the unfinished work if it holds `transaction`. The caller must pass that to `check_holders`."""
+        if self._has_interrupted_holder:
+            transaction._transaction.invalidate(PENDING_WORK_REASON)
         work = list(filter(_is_pending, self._list_work())) if self._remove_marker() else []
         if work and _is_held_by(transaction, work):
             return work
@@ -158,6 +161,26 @@ class WorkScope:
 
 def _is_open(marker: _Marker) -> bool:
     return marker.is_open and marker.transaction() is not None
+
+
+def interrupt_scopes(tasks: set[Any]) -> set[Any]:
+    """Call this before a shutdown cancels `tasks`. Returns those that have begun or used an uncommitted transaction.
+
+    An explicit commit then fails if its scope has started one of `tasks`, and its work holds the transaction now.
+    """
+    owners: set[Any] = set()
+    parent_markers: set[_Marker] = set()
+    for task in tasks:
+        for marker in filter(_is_open, _list_markers(task)):
+            if marker.scope._task is weakref.ref(task):
+                owners.add(task)
+            else:
+                parent_markers.add(marker)
+    for marker in parent_markers:
+        if (transaction := marker.transaction()) is not None:
+            work = [value for value in marker.scope._list_work() if _is_pending(value) and not _may_be_ready(value)]
+            marker.scope._has_interrupted_holder = _is_held_by(transaction, itertools.filterfalse(is_cancelling, work))
+    return owners
 
 
 def _get_task_reference() -> "weakref.ref[Any] | None":

@@ -18,15 +18,13 @@ _references_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[A
 _references_by_loop = weakref.WeakKeyDictionary()
 
 
-def retain_references(loop: asyncio.AbstractEventLoop, wait_type: type) -> None:
-    """Call this before a cancelled task resumes. It lasts until the tasks that await a `wait_type` have ended."""
-    if loop in _references_by_loop:
+def retain_references(loop: asyncio.AbstractEventLoop, tasks: set[Any], callers: set[Any]) -> None:
+    """Call this before a cancelled task resumes. It lasts until `callers`, which may yet commit, have ended."""
+    if not callers:
         return
-    references: dict[Any, list[object]]
-    references = {task: gc.get_referents(task, *_list_await_chain(task)) for task in asyncio.all_tasks(loop)}
+    references: dict[Any, list[object]] = {task: gc.get_referents(task, *_list_await_chain(task)) for task in tasks}
     references[None] = []  # Only the end of the last caller empties it.
     _references_by_loop[loop] = references
-    callers = {task for task in references if isinstance(getattr(task, "_fut_waiter", None), wait_type)}
 
     def remove_caller(task: Any) -> None:
         callers.discard(task)
@@ -35,7 +33,6 @@ def retain_references(loop: asyncio.AbstractEventLoop, wait_type: type) -> None:
 
     for task in callers:
         task.add_done_callback(remove_caller, context=contextvars.Context())
-    remove_caller(None)
 
 
 def release_references(task: "asyncio.Task[Any] | None") -> None:

@@ -23,6 +23,7 @@ from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun, is_runner_closing, report_commit_failure
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
+from ._shutdown_observer import register_shutdown_observer
 from ._shutdown_references import create_deferred_cancellation, release_references
 
 __all__ = ["ChangeFeed", "Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
@@ -34,6 +35,8 @@ _CallerId = tuple[bytes | None, int | None]
 _RUN_END_DELAY = 0.01
 # A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
 _TASK_START_ITERATIONS = 8
+
+register_shutdown_observer()
 
 
 class _Waiters:
