@@ -6,7 +6,7 @@
 
 **Cause.** A pin keeps the old versions of all keys, and ended only for lack of disk space.
 
-**Fix.** The snapshot yields, since an erasure is an administrator's duty and a snapshot can be taken again. After half of its timeout, the command asks the table servers
+**Fix.** An administrator can end the snapshot, since an erasure is a duty and a snapshot can be taken again. With `--end-snapshots`, the command asks the table servers
 to revoke the pins that are older than the retention period, by the mechanism for full disks. Ending only the reads of the prefix is not possible: the history consists of whole replaced row files.
 
 - A server revokes only while old versions are what delays its own purge, and none does while a server is absent. Continuous revocation would break long copies of shards.
@@ -14,4 +14,4 @@ to revoke the pins that are older than the retention period, by the mechanism fo
 
 **Tests.** `PurgeTest.CompletesBesideSnapshotThatNeverCloses`, `test_purge_ends_snapshot_that_never_closes`, `test_purge_does_not_end_backup`.
 
-**Cost and limits.** A snapshot that is open 30 minutes into a purge ends, or sooner with a shorter `--timeout`. Revocation needs cluster version 4. A backup by the program of 0.3.0 reports nothing, and counts as a snapshot.
+**Cost and limits.** The first version [ended snapshots without being asked](purge-ends-open-snapshots.md). Revocation needs cluster version 4. A backup by the program of 0.3.0 reports nothing, and counts as a snapshot.

@@ -73,12 +73,27 @@ def test_purge_waits_for_stopped_server_and_removes_cleared_values(cluster):
     assert run_transaction(lambda tx: tx.get_many(kept_keys + purged_keys)) == expected_values
 
 
+def test_purge_keeps_open_snapshot_and_names_it(cluster):
+    key = b"player/1/email"
+    cluster.database.run(lambda tx: tx.set(key, b"old"), timeout=TIMEOUT)
+    with cluster.database.snapshot(timeout=TIMEOUT) as snapshot:
+        cluster.database.run(lambda tx: tx.clear(key), timeout=TIMEOUT)
+
+        def is_snapshot_named():
+            result = cluster.run_command("purge", "--prefix", "player/1/", "--timeout", 12)
+            assert result.returncode != 0
+            assert snapshot.get(key) == b"old"
+            return f"reads version {snapshot.version} through node" in result.stderr
+
+        wait_until(is_snapshot_named, "an error that names the snapshot", timeout=200)
+
+
 def test_purge_ends_snapshot_that_never_closes(cluster):
     key = b"player/1/email"
     cluster.database.run(lambda tx: tx.set(key, create_value(key, VALUE_BYTES)), timeout=TIMEOUT)
     with cluster.database.snapshot(timeout=TIMEOUT) as snapshot:
         cluster.database.run(lambda tx: tx.clear(key), timeout=TIMEOUT)
-        command = ("purge", "--prefix", "player/1/", "--timeout", 30)
+        command = ("purge", "--prefix", "player/1/", "--timeout", 30, "--end-snapshots")
         wait_until(lambda: cluster.run_command(*command).returncode == 0, "a purge", timeout=200)
         with pytest.raises(tillerkv.TransactionTooOldError):
             snapshot.get(key)
@@ -91,7 +106,7 @@ def test_purge_does_not_end_backup(cluster, tmp_path):
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as backup:
         assert "copied" in backup.stderr.readline()
         while backup.poll() is None:
-            cluster.run_command("purge", "--prefix", "player/1/", "--timeout", 8)
+            cluster.run_command("purge", "--prefix", "player/1/", "--timeout", 15, "--end-snapshots")
         assert backup.returncode == 0, backup.stderr.read()
 
 

@@ -9,6 +9,7 @@
 #include "cli/support/client_options.h"
 #include "client/raw_client.h"
 #include "import/job_client.h"
+#include "protocol/cluster_version.h"
 #include "table/client/purge_progress.h"
 
 namespace tillerkv::cli {
@@ -24,27 +25,27 @@ struct PurgeArguments {
   std::vector<std::string> node_addresses;
   std::string prefix;
   Duration timeout = 1h;
+  bool ends_snapshots = false;
 };
 
-// Lets open snapshots delay the purge for half of its timeout. A backup can delay it for longer.
+// Delays --end-snapshots until no backup has reported a pin for kBackupReportTimeout.
 class RevocationPolicy {
  public:
-  RevocationPolicy(const Database& database, Duration purge_timeout)
-      : client_(database, kStatusTimeout), start_time_(std::chrono::steady_clock::now() + purge_timeout / 2) {}
+  explicit RevocationPolicy(const Database& database) : client_(database, kStatusTimeout) {}
 
   bool check_revocation() {
     const Result<proto::ImportReply> reply = query_imports(client_).wait();
     const Instant now = std::chrono::steady_clock::now();
     // A new leader has not received the reports at once.
     if (!reply || std::ranges::any_of(reply->archive_reports(), &proto::ArchiveReport::is_pinning)) {
-      start_time_ = std::max(start_time_, now + kBackupReportTimeout);
+      start_time_ = now + kBackupReportTimeout;
     }
     return now >= start_time_;
   }
 
  private:
   client::RawClient client_;
-  Instant start_time_;
+  Instant start_time_ = std::chrono::steady_clock::now() + kBackupReportTimeout;
 };
 
 bool has_lost_log_server(const proto::Topology& previous, const proto::Topology& next) {
@@ -85,6 +86,19 @@ Result<std::string> run_round(const ClusterState& state, PurgeProgress& progress
   return fmt::format("{}", fmt::join(causes, "; "));
 }
 
+// Returns a suffix for an error message, or an empty string if no snapshot is open.
+std::string describe_oldest_snapshot(const ClusterState& state, bool ends_snapshots) {
+  std::vector<proto::PinReport> pins;
+  for (const auto& [name, table] : state.tables) {
+    if (table.shard) pins.insert(pins.end(), table.shard->pins().begin(), table.shard->pins().end());
+  }
+  if (pins.empty()) return "";
+  const proto::PinReport& pin = *std::ranges::min_element(pins, {}, &proto::PinReport::version);
+  return fmt::format("; the oldest open snapshot or backup reads version {} through node {}, and is {} s old{}",
+                     pin.version(), escape_bytes(pin.node_address()), pin.age_ms() / 1000,
+                     ends_snapshots ? "" : ": close it, or pass --end-snapshots");
+}
+
 Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
   if (arguments.prefix >= kSystemKeyBegin) {
     return make_error(ErrorCode::invalid_argument, "--prefix {} names system keys; an empty prefix includes them",
@@ -93,7 +107,7 @@ Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
   const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
   const Result<Database> database = connect_client({.node_addresses = arguments.node_addresses});
   RETURN_IF_ERROR(database);
-  RevocationPolicy revocation(*database, arguments.timeout);
+  RevocationPolicy revocation(*database);
   const client::RawClient client(*database, std::min<Duration>(arguments.timeout, 30s));
   const Result<Version> version = client.confirm_version().wait();
   RETURN_IF_ERROR(version);
@@ -112,14 +126,19 @@ Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
     } else if (state.topology.index() > known_topology->index()) {
       known_topology = state.topology;
     }
-    progress.allow_revocation(revocation.check_revocation());
+    if (arguments.ends_snapshots && state.topology.index() != 0 &&
+        get_cluster_version(state.topology) < kClusterVersion4) {
+      return make_error(ErrorCode::invalid_argument, "--end-snapshots needs cluster version {}; run `tillerkv upgrade`",
+                        kClusterVersion4);
+    }
+    progress.allow_revocation(arguments.ends_snapshots && revocation.check_revocation());
     const Result<std::string> round = run_round(state, progress);
     RETURN_IF_ERROR(round);
     const std::string& causes = *round;
     if (causes.empty()) break;
     if (std::chrono::steady_clock::now() >= deadline) {
-      return make_error(ErrorCode::timeout, "the purge is incomplete after {} s: {}", to_seconds(arguments.timeout),
-                        causes);
+      return make_error(ErrorCode::timeout, "the purge is incomplete after {} s: {}{}", to_seconds(arguments.timeout),
+                        causes, describe_oldest_snapshot(state, arguments.ends_snapshots));
     }
     if (std::exchange(last_causes, causes) != causes) print_diagnostic("waiting for " + causes);
   }
@@ -139,7 +158,8 @@ void add_purge_command(CLI::App& app) {
   add_node_addresses_option(command, arguments->node_addresses);
   add_bytes_option(command, "--prefix", arguments->prefix, "The keys that start with this")->required();
   add_duration_option(command, "--timeout", arguments->timeout, 1s,
-                      "How long to wait for all table servers; open snapshots end after half of it");
+                      "How long to wait for all table servers and open snapshots");
+  command.add_flag("--end-snapshots", arguments->ends_snapshots, "End the open snapshots that delay the purge");
   set_action(command, [arguments](bool is_json) { return run_purge(*arguments, is_json); });
 }
 

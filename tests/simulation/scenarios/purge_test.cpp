@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "table/client/purge_progress.h"
@@ -14,7 +16,8 @@ class PurgeTest : public Scenario {
   void write_value(int table_count, bool has_workload = true) {
     ClusterOptions options = get_default_options();
     options.table_count = table_count;
-    options.table.shard.version_retention = options.table.shard.pin_duration = 2s;
+    options.table.shard.version_retention = 2s;
+    options.table.shard.pin_duration = pin_duration_;
     options.table.log.retention_bytes = std::size_t{1} << 30;
     start_cluster(options, has_workload);
     database_ = connect_client(get_follower());
@@ -55,7 +58,7 @@ class PurgeTest : public Scenario {
   // Returns whether the purge has completed within `duration`.
   bool run_purge(Duration duration) {
     for (const Duration deadline = get_time() + duration; get_time() < deadline; run_for(200ms)) {
-      // As the command does with a timeout of 60 s.
+      // As if the command were repeated with --end-snapshots after 30 s.
       progress_->allow_revocation(get_time() >= start_time_ + 30s);
       for (const Machine& table : get_cluster().get_tables()) {
         progress_->add_rows_reply(table.name, send_purge_request(table, Service::repair));
@@ -75,6 +78,7 @@ class PurgeTest : public Scenario {
   std::optional<Database> database_;
   std::optional<PurgeProgress> progress_;
   Duration start_time_{};
+  Duration pin_duration_ = 2s;
 };
 
 TEST_F(PurgeTest, CompletesInIdleClusterAndSurvivesPowerLoss) {
@@ -109,6 +113,19 @@ TEST_F(PurgeTest, CompletesBesideSnapshotThatNeverCloses) {
     EXPECT_TRUE(is_complete);
   }
   expect_complete_purge();
+}
+
+// Known issue: no message releases a pin, so it lasts until it expires.
+TEST_F(PurgeTest, ExpectedFailureCompletesSoonAfterSnapshotIsClosed) {
+  pin_duration_ = ShardOptions().pin_duration;
+  write_value(3, /*has_workload=*/false);
+  {
+    const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+    start_purge();
+    ASSERT_FALSE(run_purge(3s));
+  }
+  const bool is_complete = run_purge(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
 }
 
 TEST_F(PurgeTest, WaitsForServerThatMissedTheWrite) {
