@@ -17,3 +17,5 @@ not remove the mark. A scrub needs a majority of the shard's replicas, in which 
 **What no scrub can fix.** If two of three replicas already hold the same wrong rows, they outvote the third. Two replicas with a row that the third lacks are what both a copied revival
 and a single omission leave, and 0.3.0 could cause either. It recorded neither the repair nor the source of a copy, so the disks are the same in both cases. The same holds if a
 replica's disk is lost before the first scrub, and the other two differ.
+`RangeRepairTest.ExpectedFailureKeepsRowDeletedThatTwoReplicasHaveRevived` shows the first case. Changing nothing without unanimity would not mend it, since two replicas would still
+serve the row, and it would keep every wrong row that is on one replica only.

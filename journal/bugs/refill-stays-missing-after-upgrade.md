@@ -8,7 +8,7 @@
 
 **Fix.** The log has both. It is not trimmed while a shard has no durable replica, so it holds the publication and every later write, and the publication has the count and a checksum of the
 shard's rows. `RefillRecovery` examines each wholly missing shard with a repair's mark, in a store that 0.3.0 has written. If its rows match the publication, it applies the later writes
-and makes the shard available, in one write.
+and makes the shard available.
 
 **Tests.** `MissingRefillTest.*`. They replace the expected failure, whose state had no publication in its trimmed log. No cluster reaches that state, and no fix could serve it: the disks
 are the same with and without a skipped write. `ServesNoRefillWithoutItsLaterWrites` shows such a write.
@@ -19,9 +19,8 @@ The first version matched the rows against the totals of any shard of the import
 (model-labelled). The totals are now selected by the topology of the publication.
 
 That tester also restarted a server between its recovery and its flush. The others had copied a first page by then, so no replica could verify its rows any more. The recovery is now flushed
-before any reader sees it (`ServesRefillOnlyOnceItIsDurable`). Losing that server's disk before the others have finished their copies would still leave the shard unreadable, by reading.
+before any reader sees it (`ServesRefillOnlyOnceItIsDurable`).
 
 **Cost.** Such a server reads the retained log and the shard once after each start. Not measured.
 
-**Limits.** The shard stays missing if over 1 GiB of writes followed the refill. Its rows and writes are kept. A forced drain of its
-replicas and a new refill should then restore it; that was not tried.
+[Two limits](refill-recovery-has-limits.md) were found later.

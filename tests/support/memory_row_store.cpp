@@ -258,6 +258,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
 
   Result<FileDamage> locate_damage() override {
     const std::lock_guard lock(mutex_);
+    if (durable_state_.is_damaged_file_gone) return FileDamage{};
     if (durable_state_.damaged_ranges.empty()) return make_error(ErrorCode::corruption, "no range is damaged");
     durable_state_.erased_ranges.clear();
     if (durable_state_.block_range) return FileDamage{"rows", {*durable_state_.block_range}};

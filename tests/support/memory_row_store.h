@@ -24,6 +24,7 @@ struct MemoryRowState {
   std::vector<KeyRange> damaged_ranges;
   std::vector<KeyRange> erased_ranges;  // Of those clears.
   std::optional<KeyRange> block_range;  // If set, locate_damage returns it. It covers damaged_ranges.
+  bool is_damaged_file_gone = false;    // locate_damage then names no file, as after a compaction.
   Version intact_changes_version = 0;   // read_changes fails with `corruption` for a lower base_version.
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;

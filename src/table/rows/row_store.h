@@ -40,8 +40,11 @@ struct RowFile {
 };
 
 struct FileDamage {
-  std::string file_name;
+  bool operator==(const FileDamage&) const = default;
+
+  std::string file_name;  // Empty if no present file is known to be damaged, so that reopening the store may suffice.
   std::vector<KeyRange> ranges;
+  std::string error_message;  // Identifies the damage if file_name is empty.
 };
 
 // The versions at or above the GC watermark at which reads are expected.

@@ -38,7 +38,8 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
                  {.handle_change = [this] { handle_directory_change(); }}),
       copier_(loop, host.create_loop("shard-copy"), state, directory_, peers_, options,
               {.handle_range_copied = [this] { needs_prompt_flush_ = true; },
-               .handle_write_error = [this](const Error& error) { record_error(error); }}),
+               .handle_write_error = [this](const Error& error) { record_error(error); },
+               .is_copy_deferred = std::bind_front(&LogApplier::is_refill_check_pending, this)}),
       scrub_worker_(loop, host.create_loop("shard-scrub"), state),
       repairer_(loop, scrub_worker_, state, directory_, peers_, copier_,
                 {.request_flush = [this] { needs_prompt_flush_ = true; },
@@ -329,13 +330,20 @@ void LogApplier::run_maintenance() {
   recover_refills();
 }
 
+// A partial copy would make the stored rows unverifiable, and its source may be the only replica that has recovered.
+bool LogApplier::is_refill_check_pending(const KeyRange& shard) const {
+  return writer_->get_position().needs_scrub && shard.begin >= next_refill_key_ &&
+         RefillRecovery::find_candidate(*writer_, shard.begin) == shard;
+}
+
 void LogApplier::recover_refills() {
   if (!follower_ || gap_base_ || !writer_->get_position().needs_scrub) return refill_recovery_.reset();
   if (rebuild_index_ == 0 || writer_->get_position().point.index < rebuild_index_) return;
   if (!refill_recovery_) {
     std::optional<KeyRange> range = RefillRecovery::find_candidate(*writer_, next_refill_key_);
     if (!range) return;
-    refill_recovery_ = std::make_shared<RefillRecovery>(loop_, directory_, scrub_worker_, *writer_, std::move(*range));
+    refill_recovery_ = std::make_shared<RefillRecovery>(loop_, directory_, scrub_worker_, *writer_, std::move(*range),
+                                                        options_.refill_write_bytes);
   }
   const Result<bool> has_ended = refill_recovery_->advance_recovery();
   if (!has_ended) return record_error(has_ended.error());

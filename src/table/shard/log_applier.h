@@ -57,6 +57,7 @@ class LogApplier {
   void flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index);
   void track_erased_rows();
   void track_rebuild_progress();
+  bool is_refill_check_pending(const KeyRange& shard) const;
   void recover_refills();
   bool is_rebuild_stalled() const;
   void release_if_rebuilt(const ShardPosition& durable_position);

@@ -41,8 +41,17 @@ std::string encode_position(const ShardPosition& position) {
                                     position.history_time_ms, position.copy_sequence}) {
     append_varint(metadata, field);
   }
-  if (position.gc_watermark || !position.needs_scrub) append_varint(metadata, position.gc_watermark.value_or(0));
-  if (!position.needs_scrub) append_varint(metadata, 1);
+  if (position.needs_scrub && !position.refill_replay) {
+    if (position.gc_watermark) append_varint(metadata, *position.gc_watermark);
+    return metadata;
+  }
+  append_varint(metadata, position.gc_watermark.value_or(0));
+  append_varint(metadata, position.needs_scrub ? 0 : 1);
+  if (position.needs_scrub && position.refill_replay) {
+    append_string(metadata, position.refill_replay->range.begin);
+    append_string(metadata, position.refill_replay->range.end);
+    append_varint(metadata, position.refill_replay->index);
+  }
   return metadata;
 }
 
@@ -56,7 +65,11 @@ Result<ShardPosition> decode_position(std::string_view metadata) {
   ShardPosition position{
       {reader.read_varint(), reader.read_varint(), reader.read_varint()}, reader.read_varint(), reader.read_varint()};
   if (!reader.is_at_end()) position.gc_watermark = reader.read_varint();
-  position.needs_scrub = reader.is_at_end();
+  position.needs_scrub = reader.is_at_end() || reader.read_varint() == 0;
+  if (position.needs_scrub && !reader.is_at_end()) {
+    position.refill_replay = {{std::string(reader.read_string()), std::string(reader.read_string())},
+                              reader.read_varint()};
+  }
   if (!reader.is_valid()) return make_error(ErrorCode::corruption, "shard metadata is truncated");
   return position;
 }

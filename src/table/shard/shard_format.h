@@ -3,7 +3,8 @@
 //
 // The shard's metadata is eight varints: format version; version, epoch and index of the last applied record; its
 // history time in ms; the number of ranges copied from other replicas; the GC watermark, which releases before 0.3.0
-// omit; and 1, which is omitted while needs_scrub is set. Four rows are local to the server:
+// omit; and 1, which is omitted while needs_scrub is set. During the replay of a refill, 0 takes its place, followed by
+// the strings begin and end and the varint index of RefillReplay. Four rows are local to the server:
 //
 //   Key                  Value
 //   ---                  -----
@@ -26,6 +27,14 @@
 
 namespace tillerkv {
 
+// The missing `range` holds exactly its rows as of log index `index`.
+struct RefillReplay {
+  bool operator==(const RefillReplay&) const = default;
+
+  KeyRange range;
+  std::uint64_t index = 0;
+};
+
 struct ShardPosition {
   CommitPoint point;  // Of the last applied record.
   std::uint64_t history_time_ms = 0;
@@ -34,6 +43,8 @@ struct ShardPosition {
   // A release before 0.4.0, whose repairs could leave wrong rows, has written the store or the source of a copy since
   // the last complete scrub.
   bool needs_scrub = false;
+  // Stored only with needs_scrub. It is no local row, because release 0.3.0 would keep that while it changes the range.
+  std::optional<RefillReplay> refill_replay;
 };
 
 struct ShardLayout {

@@ -25,6 +25,8 @@ struct ShardOptions {
   int parallel_copy_count = 4;
   // Rows whose first page is smaller go through the write buffer instead of a file of their own.
   std::size_t min_copy_file_bytes = std::size_t{512} << 10;
+  // The recovery of a refill writes the replayed mutations once they reach this size.
+  std::size_t refill_write_bytes = std::size_t{32} << 20;
   // A background scrub is spread over this time, and then repeated. 0 disables it.
   Duration scrub_interval = 24h;
 };

@@ -90,7 +90,13 @@ Result<void> ShardWriter::write_entries(const Ingestion* ingestion) {
   return result;
 }
 
+void ShardWriter::invalidate_refill_replay(const KeyRange& changed_range) {
+  std::optional<RefillReplay>& replay = position_.refill_replay;
+  if (replay && replay->range.begin < changed_range.end && changed_range.begin < replay->range.end) replay.reset();
+}
+
 void ShardWriter::revoke_range(const KeyRange& range, Version version) {
+  invalidate_refill_replay(range);
   for (const auto& [begin, end, availability] : view_.layout.available.list_parts(range)) {
     ++view_.revocation_count;
     if (view_.layout.topology) view_.layout.past.add_range({begin, end}, availability.readable_from, version);
@@ -230,6 +236,7 @@ Version ShardWriter::get_min_write_version(const KeyRange& range) const {
 
 Result<void> ShardWriter::write_missing_rows(const KeyRange& range, std::vector<VersionedMutations> entries) {
   if (entries.empty() || entries.back().mutations.empty()) return {};
+  invalidate_refill_replay(range);
   entries_ = std::move(entries);
   view_.layout.past.add_range(range, entries_.back().version, entries_.back().version);
   has_unwritten_ranges_ = true;
@@ -237,14 +244,27 @@ Result<void> ShardWriter::write_missing_rows(const KeyRange& range, std::vector<
 }
 
 Result<void> ShardWriter::ingest_missing_rows(const KeyRange& range, Version version, std::string file_name) {
+  invalidate_refill_replay(range);
   view_.layout.past.add_range(range, version, version);
   has_unwritten_ranges_ = true;
   const Ingestion ingestion{version, {range}, {std::move(file_name)}};
   return write_entries(&ingestion);
 }
 
+Result<void> ShardWriter::write_replayed_rows(RefillReplay replay, std::string_view mutations) {
+  const Version version = position_.point.version;
+  if (!mutations.empty()) {
+    entries_ = {{version, mutations}};
+    view_.layout.past.add_range(replay.range, version, version);
+    has_unwritten_ranges_ = true;
+  }
+  position_.refill_replay = std::move(replay);
+  return write_entries();
+}
+
 Result<void> ShardWriter::install_range(CopiedRange copy) {
   CHECK(!view_.layout.available.overlaps_range(copy.range));
+  invalidate_refill_replay(copy.range);
   entries_ = std::move(copy.changes);
   ClearRangeClipper clipper({&copy.range, 1});
   for (const LogRecordPtr& record : copy.later_records) {

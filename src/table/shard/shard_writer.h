@@ -69,6 +69,9 @@ class ShardWriter {
   Result<void> write_missing_rows(const KeyRange& range, std::vector<VersionedMutations> entries);
   // The same for the rows of staged file `file_name`, which replace those of `range` at `version`.
   Result<void> ingest_missing_rows(const KeyRange& range, Version version, std::string file_name);
+  // Writes `mutations` to the missing replay.range at the applied version, and stores `replay` in the position. Any
+  // other change of that range removes it from there.
+  Result<void> write_replayed_rows(RefillReplay replay, std::string_view mutations);
   // Makes a range available that has been assigned and missing since the start of its copy.
   Result<void> install_range(CopiedRange copy);
   // Also shortens the list of available ranges, whose history below the GC watermark no longer matters.
@@ -85,6 +88,7 @@ class ShardWriter {
   Result<void> change_layout(TopologyPtr topology);
   // Ends the availability of `range` before `version`, in view_ only.
   void revoke_range(const KeyRange& range, Version version);
+  void invalidate_refill_replay(const KeyRange& changed_range);
   // Makes `range` missing at every version, and writes that after entries_.
   Result<void> withdraw_range(const KeyRange& range);
   // No copy rewrites the distrusted ranges that are not assigned.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kRowCount = 900;
 constexpr std::size_t kRowBytes = 26;
+constexpr std::string_view kAvailableKey = "\xff\xff/available";
 constexpr std::string_view kDistrustedKey = "\xff\xff/distrusted";
 
 class RangeRepairTest : public testing::TestWithParam<int> {
@@ -247,6 +248,33 @@ TEST_F(RangeRepairTest, ErasesStoreIfDamageOutlastsRepairs) {
   EXPECT_GT(get_status('a').copied_bytes(), kRowCount * kRowBytes);
 }
 
+// A compaction or a flush can remove a damaged file before its repair begins.
+class RemovedDamageTest : public RangeRepairTest {
+ protected:
+  void fail_one_read(const std::string& file_name) {
+    TestServer& server = cluster.get_server('a');
+    server.disk.is_damaged_file_gone = true;
+    server.inject_error = [file_name, &server](RowStoreOperation operation) -> Result<void> {
+      if (operation != RowStoreOperation::read) return {};
+      server.inject_error = nullptr;
+      return make_error(ErrorCode::corruption, "block checksum mismatch in {}", file_name);
+    };
+    ASSERT_TRUE(cluster.read_direct('a', request_keys({"k100"})).has_error());
+    cluster.scheduler.run_for(5s);
+    expect_intact_replicas();
+  }
+};
+
+TEST_F(RemovedDamageTest, KeepsStoreAfterDamageOfDifferentFiles) {
+  for (int number = 0; number < 6; ++number) fail_one_read(fmt::format("{}.sst", number));
+  EXPECT_EQ(get_status('a').copied_bytes(), 0);
+}
+
+TEST_F(RemovedDamageTest, ErasesStoreIfSameErrorOutlastsReopening) {
+  for (int count = 0; count < 5; ++count) fail_one_read("1.sst");
+  EXPECT_GE(get_status('a').copied_bytes(), kRowCount * kRowBytes);
+}
+
 TEST_F(RangeRepairTest, RepairsReplicasThatAtomicMutationsOfDamagedRowsHaveStopped) {
   const std::vector<std::pair<char, std::string>> damaged_keys{{'a', "k100"}, {'b', "k400"}, {'c', "k700"}};
   for (const auto& [name, key] : damaged_keys) get_damage(name) = {{key, get_successor_key(key)}};
@@ -301,7 +329,7 @@ class MissingRefillTest : public RangeRepairTest {
  protected:
   // It publishes the rows that the range has already, so the model of the cluster stays valid. Its second shard is
   // empty.
-  MissingRefillTest() {
+  explicit MissingRefillTest(const ShardOptions& options = get_test_options()) : RangeRepairTest(options) {
     cluster.change_shards({{"", "abc"}, {"k500", "abc"}, {"m", "abc"}});
     std::array<RowTotals, 2> totals;
     for (int index = 500; index < kRowCount; ++index) totals[0].add_row(fmt::format("k{}", index), value_);
@@ -342,6 +370,14 @@ class MissingRefillTest : public RangeRepairTest {
     ASSERT_FALSE(cluster.read_routed(request_keys({"k100"})).has_error());
   }
 
+  // Returns once server `name` serves `key`.
+  void wait_for_key(char name, const std::string& key) {
+    for (int count = 0; cluster.read_direct(name, request_keys({key})).has_error(); ++count) {
+      ASSERT_LT(count, 10'000);
+      cluster.scheduler.run_for(1ms);
+    }
+  }
+
   bool is_refill_readable() { return !cluster.read_routed(request_keys({"k600"})).has_error(); }
 
   const std::string value_ = std::string(20, 'v');
@@ -378,6 +414,117 @@ TEST_F(MissingRefillTest, ServesNoRefillWithoutItsLaterWrites) {
   trim_log();
   upgrade_replicas(kRowCount - 500);
   EXPECT_FALSE(is_refill_readable());
+}
+
+// Each write of the recovery holds a few records, and a copy takes seconds.
+class SlowRefillTest : public MissingRefillTest {
+ protected:
+  SlowRefillTest() : MissingRefillTest(get_slow_options()) {
+    // An `add` that is skipped or repeated changes its row.
+    for (int count = 0; count < 100; ++count) {
+      cluster.commit_mutations({{MutationType::add, fmt::format("k{}", 520 + count % 7 * 50), "12345678"}});
+    }
+    cluster.run_commits(5s);
+  }
+
+  static ShardOptions get_slow_options() {
+    ShardOptions options = get_test_options();
+    options.refill_write_bytes = 64;
+    options.copy_rows_per_second = 100;
+    return options;
+  }
+
+  // Leaves server "a" stopped, with a durable part of the later writes.
+  void interrupt_replay() {
+    upgrade_replicas(kRowCount - 500, /*run_duration=*/10ms);
+    for (const char name : {'b', 'c'}) cluster.stop_server(name);
+    ASSERT_TRUE(cluster.scheduler.run_until([this] { return find_stored_value('a', "k820") != value_; }));
+    ASSERT_TRUE(cluster.read_direct('a', request_keys({"k600"})).has_error());
+    cluster.stop_server('a');
+  }
+
+  // Only server "a" has recovered the refill when `name` starts.
+  void start_after_recovery(char name) {
+    upgrade_replicas(kRowCount - 500, /*run_duration=*/10ms);
+    for (const char stopped_name : {'b', 'c'}) cluster.stop_server(stopped_name);
+    wait_for_key('a', "k600");
+    cluster.start_server(name);
+  }
+
+  void replace_disk(char name) {
+    restart_server(name, [](MemoryRowState& disk) { disk = {}; });
+    cluster.run_commits(30s);
+  }
+};
+
+TEST_F(SlowRefillTest, ReplaysWritesInPartsAcrossRestarts) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
+  for (int count = 0; count < 4; ++count) {
+    cluster.start_server('a');
+    cluster.run_commits(900ms);
+    cluster.commit_mutations({{MutationType::add, "k600", "12345678"}});
+    cluster.stop_server('a');
+  }
+  cluster.start_server('a');
+  cluster.run_commits(10s);
+  ASSERT_TRUE(is_refill_readable());
+  EXPECT_EQ(cluster.scan_server('a'), kRowCount - 19);
+}
+
+// That release drops the progress of the replay, and may have changed the rows.
+TEST_F(SlowRefillTest, ContinuesNoReplayAfterEarlierReleaseHasRun) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
+  std::string& metadata = cluster.get_server('a').disk.metadata;
+  ShardPosition position = decode_position(metadata).value();
+  ASSERT_TRUE(std::exchange(position.refill_replay, std::nullopt));
+  metadata = encode_position(position);
+  cluster.start_server('a');
+  cluster.run_commits(10s);
+  EXPECT_FALSE(is_refill_readable());
+  cluster.start_server('b');
+  cluster.run_commits(30s);
+  EXPECT_EQ(cluster.scan_server('a'), kRowCount - 19);
+}
+
+TEST_F(SlowRefillTest, SurvivesLossOfFirstRecoveredDisk) {
+  start_after_recovery('b');
+  wait_for_key('b', "k500");
+  replace_disk('a');
+  ASSERT_FALSE(cluster.read_routed(request_keys({"k899"})).has_error());
+  EXPECT_EQ(cluster.scan_server('a'), kRowCount - 19);
+}
+
+// Known issue: a replica of release 0.3.0 copies from the first that has recovered, and so changes its own rows.
+TEST_F(SlowRefillTest, ExpectedFailureSurvivesLossOfRecoveredDiskDuringCopyByEarlierRelease) {
+  start_after_recovery('b');
+  AvailableRanges available;
+  available.fill_range({"", "k600"});
+  restart_server('b', [&](MemoryRowState& disk) {
+    const Version version = decode_position(disk.metadata).value().point.version;
+    disk.rows.erase(disk.rows.lower_bound("k500"), disk.rows.lower_bound("k600"));
+    const auto& source_rows = cluster.get_server('a').disk.rows;
+    for (auto row = source_rows.lower_bound("k510"); row->first < "k600"; ++row) {
+      disk.rows[row->first] = {{version, row->second.rbegin()->second}};
+    }
+    disk.rows[std::string(kAvailableKey)] = {{version, available.encode_ranges()}};
+  });
+  replace_disk('a');
+  ASSERT_FALSE(cluster.read_routed(request_keys({"k570"})).has_error());
+  const bool is_readable = !cluster.read_routed(request_keys({"k899"})).has_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
+// Known issue: nothing shows which replicas have a row from a repair by release 0.3.0, or from a copy of it.
+TEST_F(RangeRepairTest, ExpectedFailureKeepsRowDeletedThatTwoReplicasHaveRevived) {
+  for (const char name : {'a', 'b', 'c'}) {
+    restart_server(name, [name](MemoryRowState& disk) {
+      if (name != 'c') disk.rows["k700+"] = {{1, "revived"}};
+      disk.metadata.pop_back();
+    });
+  }
+  cluster.run_commits(30s);
+  const bool is_revived = has_stored_value('a', "k700+") || has_stored_value('c', "k700+");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_revived), "is_revived");
 }
 
 TEST_F(RangeRepairTest, ScrubsStoreOfEarlierReleaseOnceAtStart) {

@@ -10,6 +10,13 @@ constexpr Duration kFlushPollInterval = 20ms;
 constexpr Duration kProbeRetryDelay = 1s;
 constexpr int kMaxRepetitionCount = 3;
 
+Result<FileDamage> identify_damage(RowStore& store) {
+  const std::optional<Error> error = store.get_damage();
+  Result<FileDamage> damage = store.locate_damage();
+  if (damage && damage->file_name.empty() && error) damage->error_message = error->message;
+  return damage;
+}
+
 }  // namespace
 
 DamageRepairer::DamageRepairer(EventLoop& loop, StoreWorker& worker, ShardState& state,
@@ -28,7 +35,7 @@ DamageRepairer::DamageRepairer(EventLoop& loop, StoreWorker& worker, ShardState&
 void DamageRepairer::start_repair() {
   if (phase_ != Phase::idle && phase_ != Phase::unconfined) return;
   phase_ = Phase::locating;
-  worker_.post_work([](RowStore& store) { return store.locate_damage(); },
+  worker_.post_work([](RowStore& store) { return identify_damage(store); },
                     std::bind_front(&DamageRepairer::handle_location, this));
 }
 
@@ -41,7 +48,7 @@ void DamageRepairer::set_writer(ShardWriter* writer) {
 void DamageRepairer::handle_location(Result<FileDamage>& damage) {
   // The store was reopened meanwhile.
   if (!damage && damage.error().code == ErrorCode::unavailable) return finish_repair();
-  const bool is_repeated = damage && damage->file_name == damage_.file_name && damage->ranges == damage_.ranges;
+  const bool is_repeated = damage && *damage == damage_;
   repetition_count_ = is_repeated ? repetition_count_ + 1 : 0;
   if (repetition_count_ > kMaxRepetitionCount) {
     damage = make_error(ErrorCode::corruption, "it has outlasted {} repairs", repetition_count_);

@@ -73,6 +73,7 @@ std::optional<RangeCopier::Job> RangeCopier::find_next_job() {
     const proto::Shard& shard = topology.shards(shard_cursor_);
     if (!is_shard_assigned(shard, name)) continue;
     const auto missing = layout.available.find_missing(shard.begin(), get_shard_end(topology, shard_cursor_));
+    if (missing && handlers_.is_copy_deferred(get_shard_range(topology, shard_cursor_))) continue;
     if (missing && std::ranges::none_of(jobs_, [&](const Job& job) {
           return job.remaining.begin < missing->end && missing->begin < job.remaining.end;
         })) {

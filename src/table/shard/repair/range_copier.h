@@ -13,6 +13,7 @@ class RangeCopier {
     // A missing range, which ends at or before the end of its shard, is now available.
     std::function<void()> handle_range_copied;
     std::function<void(const Error&)> handle_write_error;
+    std::function<bool(const KeyRange& shard)> is_copy_deferred;
   };
 
   RangeCopier(EventLoop& loop, EventLoop& worker_loop, ShardState& state, const ReplicaDiscovery& directory,

@@ -6,9 +6,6 @@
 namespace tillerkv {
 namespace {
 
-// The mutations must be one write, because only the published rows can be verified after a crash.
-constexpr std::size_t kMaxMutationBytes = std::size_t{1} << 30;
-
 // Returns nothing unless `range` is a shard of `job`, which `topology` publishes.
 std::optional<RowTotals> find_shard_totals(const proto::Topology& topology, const proto::ImportJob& job,
                                            const KeyRange& range) {
@@ -36,60 +33,97 @@ std::optional<KeyRange> RefillRecovery::find_candidate(const ShardWriter& writer
 }
 
 RefillRecovery::RefillRecovery(EventLoop& loop, const ReplicaDiscovery& directory, StoreWorker& worker,
-                               ShardWriter& writer, KeyRange range)
-    : worker_(worker), writer_(writer), range_(std::move(range)) {
+                               ShardWriter& writer, KeyRange range, std::size_t write_bytes)
+    : loop_(loop),
+      directory_(directory),
+      worker_(worker),
+      writer_(writer),
+      range_(std::move(range)),
+      write_bytes_(write_bytes) {
+  follow_log(/*last_index=*/0);
+}
+
+void RefillRecovery::follow_log(std::uint64_t last_index) {
+  records_.clear();
+  consumed_index_ = last_index;
   const auto handle_gap = [this](const proto::LogBase& base) {
     records_.clear();
     published_totals_.reset();
     topology_ = std::make_shared<proto::Topology>(base.topology());
-    last_index_ = base.point().index();
+    consumed_index_ = base.point().index();
   };
   const auto handle_records = [this](std::span<const LogRecordPtr> records) {
     records_.insert(records_.end(), records.begin(), records.end());
-    last_index_ = records.back()->get_header().index;
     consume_records();
   };
-  follower_ = std::make_unique<LogFollower>(
-      loop, directory,
-      LogFollower::Options{
-          .next_index = 1, .tail_bytes = std::numeric_limits<std::uint64_t>::max(), .filter = std::vector{range_}},
-      LogFollower::Handlers{.handle_gap = handle_gap, .handle_records = handle_records});
+  follower_ =
+      std::make_unique<LogFollower>(loop_, directory_,
+                                    LogFollower::Options{.next_index = last_index + 1,
+                                                         .tail_bytes = std::numeric_limits<std::uint64_t>::max(),
+                                                         .filter = std::vector{range_}},
+                                    LogFollower::Handlers{.handle_gap = handle_gap, .handle_records = handle_records});
 }
 
 void RefillRecovery::consume_records() {
   const std::uint64_t applied_index = writer_.get_position().point.index;
-  for (; !records_.empty() && records_.front()->get_header().index <= applied_index; records_.pop_front()) {
-    if (records_.front()->changes_topology()) topology_ = records_.front()->apply_topology(topology_).value_or(nullptr);
-    const proto::ImportJob* job = records_.front()->find_publication();
+  for (; !records_.empty() && records_.front()->get_header().index <= applied_index &&
+         later_mutations_.size() < write_bytes_;
+       records_.pop_front()) {
+    const LogRecord& record = *records_.front();
+    consumed_index_ = record.get_header().index;
+    if (!replay_ && record.changes_topology()) topology_ = record.apply_topology(topology_).value_or(nullptr);
+    const proto::ImportJob* job = record.find_publication();
     if (job && job->begin() < range_.end && range_.begin < job->end()) {
-      published_totals_ = topology_ ? find_shard_totals(*topology_, *job, range_) : std::nullopt;
-      later_mutations_.clear();
-    } else if (published_totals_) {
-      records_.front()->visit_entries([this](Version /*version*/, std::string_view mutations) {
+      published_totals_ = topology_ && !replay_ ? find_shard_totals(*topology_, *job, range_) : std::nullopt;
+      publication_index_ = consumed_index_;
+    } else if (replay_) {
+      record.visit_entries([this](Version /*version*/, std::string_view mutations) {
         ClearRangeClipper clipper({&range_, 1});
         later_mutations_ += clipper.clip_mutations(clipper.filter_mutations(mutations));
       });
-      if (later_mutations_.size() > kMaxMutationBytes) published_totals_.reset();
     }
   }
+  follower_->set_paused(later_mutations_.size() >= write_bytes_);
 }
 
 Result<bool> RefillRecovery::advance_recovery() {
   consume_records();
   if (find_candidate(writer_, range_.begin) != range_) return true;
-  if (is_reading_ || last_index_ < writer_.get_position().point.index) return false;
+  if (replay_) return advance_replay();
+  if (is_reading_ || consumed_index_ < start_index_) return false;
   if (!published_totals_) return true;
-  if (copy_write_count_ != writer_.get_copy_write_count()) {
-    copy_write_count_ = writer_.get_copy_write_count();
-    stored_totals_ = {};
-    read_next_page(range_.begin);
+  RefillReplay replay = writer_.get_position().refill_replay.value_or(RefillReplay{});
+  if (replay.range != range_ || replay.index < publication_index_) {
+    if (copy_write_count_ != writer_.get_copy_write_count()) {
+      copy_write_count_ = writer_.get_copy_write_count();
+      stored_totals_ = {};
+      read_next_page(range_.begin);
+      return false;
+    }
+    if (published_totals_ != stored_totals_) return true;
+    replay = {range_, publication_index_};
+    RETURN_IF_ERROR(writer_.write_replayed_rows(replay, ""));
+  }
+  LOG_WARNING("the missing range {} holds the rows of its import; replaying the writes after index {}",
+              quote_range(range_), replay.index);
+  follow_log(replay.index);
+  replay_ = std::move(replay);
+  return false;
+}
+
+Result<bool> RefillRecovery::advance_replay() {
+  // A gap or a publication interrupts the writes, or something else has changed the rows.
+  if (!published_totals_ || writer_.get_position().refill_replay != replay_) return true;
+  if (consumed_index_ < writer_.get_position().point.index) {
+    if (later_mutations_.size() < write_bytes_) return false;
+    const RefillReplay replay{range_, consumed_index_};
+    RETURN_IF_ERROR(writer_.write_replayed_rows(replay, std::exchange(later_mutations_, {})));
+    replay_ = replay;
+    consume_records();
     return false;
   }
-  if (published_totals_ != stored_totals_) return true;
-  LOG_WARNING("the missing range {} holds the rows of its import; replaying {} bytes of later writes",
-              quote_range(range_), later_mutations_.size());
-  // The versions of those writes may be below the GC watermark. A replica that copies a part of the result can no
-  // longer verify its own rows, so a restart must not lose it.
+  // The versions of those writes may be below the GC watermark. A replica of release 0.3.0 that copies a part of the
+  // result can no longer verify its own rows, so a restart must not lose it.
   const Version version = writer_.get_position().point.version;
   RETURN_IF_ERROR(writer_.install_range({.range = range_,
                                          .base_version = version,

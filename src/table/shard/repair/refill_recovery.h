@@ -11,14 +11,16 @@ namespace tillerkv {
 
 // Release 0.3.0 could ingest the files of an import, leave their shard missing, and then skip all writes to it. If
 // every replica did, none can copy the shard, and the log keeps those writes. This replays them, provided that the
-// stored rows match the count and checksum in the import's publication. Runs on the apply loop.
+// stored rows match the count and checksum in the import's publication. It reads the log twice: to find
+// the last publication, and to replay what follows. A restart continues at ShardPosition::refill_replay. Runs on the
+// apply loop.
 class RefillRecovery : public std::enable_shared_from_this<RefillRecovery> {
  public:
   // Returns the first shard from key `begin` on that may be in that state: wholly missing, and partly distrusted.
   static std::optional<KeyRange> find_candidate(const ShardWriter& writer, std::string_view begin);
 
   RefillRecovery(EventLoop& loop, const ReplicaDiscovery& directory, StoreWorker& worker, ShardWriter& writer,
-                 KeyRange range);
+                 KeyRange range, std::size_t write_bytes);
 
   const KeyRange& get_range() const { return range_; }
   // Call it periodically while the writer accepts writes. Returns true once the range is available, or is known not to
@@ -31,20 +33,28 @@ class RefillRecovery : public std::enable_shared_from_this<RefillRecovery> {
     RowTotals totals;
   };
 
+  void follow_log(std::uint64_t last_index);
   void consume_records();
+  Result<bool> advance_replay();
   void read_next_page(const std::string& begin);
   void handle_page(Result<Page>& page);
 
+  EventLoop& loop_;
+  const ReplicaDiscovery& directory_;
   StoreWorker& worker_;
   ShardWriter& writer_;
   const KeyRange range_;
+  const std::size_t write_bytes_;
+  const std::uint64_t start_index_ = writer_.get_position().point.index;
   std::unique_ptr<LogFollower> follower_;
   std::deque<LogRecordPtr> records_;  // Received, and above the applied index.
-  std::uint64_t last_index_ = 0;      // Of the received records.
+  std::uint64_t consumed_index_ = 0;  // Before records_.
   TopologyPtr topology_;              // Before records_.
   // Of the range in its last publication through the applied index.
   std::optional<RowTotals> published_totals_;
-  std::string later_mutations_;  // To the range, since that publication.
+  std::uint64_t publication_index_ = 0;
+  std::optional<RefillReplay> replay_;  // What the store holds; absent until its rows are verified.
+  std::string later_mutations_;         // To the range, after replay_ and through consumed_index_.
 
   bool is_reading_ = false;
   RowTotals stored_totals_;
