@@ -13,6 +13,37 @@ using Restore = proto::AdminRequest::Restore;
 
 constexpr Duration kPollInterval = 500ms;
 
+Result<StandbyPosition> read_position_once(const client::RawClient& client) {
+  Result<proto::CommitReply> reply = client.send_commit(create_restore_request(Restore::QUERY)).wait();
+  RETURN_IF_ERROR(reply);
+  StandbyPosition position{.state = decode_restore_state(reply->restore_state()),
+                           .read_version = reply->known_point().version()};
+  if (!position.state.is_complete) return position;
+
+  Result<proto::ImportReply> imports = query_imports(client, get_standby_job_name()).wait();
+  RETURN_IF_ERROR(imports);
+  for (const proto::KeyRange& range : imports->lost_ranges())
+    position.lost_ranges.push_back({range.begin(), range.end()});
+  if (position.state.is_standby && position.has_lost_system_rows()) return position;
+
+  const KeyRange row_range{std::string(kStandbyCursorKey), get_successor_key(kStandbyCursorKey)};
+  Result<proto::RangeReply> page = client.read_page(position.read_version, row_range).wait();
+  RETURN_IF_ERROR(page);
+  if (ByteReader row(page->rows()); row.read_string().empty()) {
+    position.cursor.set_version(position.state.backup_version);
+    position.cursor.set_max_session_end(position.state.session_sequence_floor);
+  } else if (!position.cursor.ParseFromString(std::string(row.read_string()))) {
+    return make_error(ErrorCode::corruption, "the row {} is no StandbyCursor", quote_key(kStandbyCursorKey));
+  }
+
+  if (const proto::ImportJob& job = imports->job();
+      job.state() == proto::ImportJob::PUBLISHED && job.parts(0).fingerprint() >= position.cursor.version()) {
+    position.cursor.set_version(job.parts(0).fingerprint());
+    remove_skipped_ranges(get_job_range(job), position.cursor);
+  }
+  return position;
+}
+
 // Returns why the standby cluster is not known to hold the archive through `archived_version`, or nothing.
 std::string describe_lag(const StandbyPosition& position, std::optional<Version> archived_version) {
   if (!position.lost_ranges.empty()) {
@@ -90,34 +121,14 @@ proto::CursorCondition create_condition(const StandbyPosition& position) {
 std::string get_standby_job_name() { return derive_job_name("standby", {}); }
 
 Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
-  Result<proto::CommitReply> reply = client.send_commit(create_restore_request(Restore::QUERY)).wait();
-  RETURN_IF_ERROR(reply);
-  StandbyPosition position{.state = decode_restore_state(reply->restore_state()),
-                           .read_version = reply->known_point().version()};
-  if (!position.state.is_complete) return position;
-
-  Result<proto::ImportReply> imports = query_imports(client, get_standby_job_name()).wait();
-  RETURN_IF_ERROR(imports);
-  for (const proto::KeyRange& range : imports->lost_ranges())
-    position.lost_ranges.push_back({range.begin(), range.end()});
-  if (position.state.is_standby && position.has_lost_system_rows()) return position;
-
-  const KeyRange row_range{std::string(kStandbyCursorKey), get_successor_key(kStandbyCursorKey)};
-  Result<proto::RangeReply> page = client.read_page(position.read_version, row_range).wait();
-  RETURN_IF_ERROR(page);
-  if (ByteReader row(page->rows()); row.read_string().empty()) {
-    position.cursor.set_version(position.state.backup_version);
-    position.cursor.set_max_session_end(position.state.session_sequence_floor);
-  } else if (!position.cursor.ParseFromString(std::string(row.read_string()))) {
-    return make_error(ErrorCode::corruption, "the row {} is no StandbyCursor", quote_key(kStandbyCursorKey));
+  const Instant deadline = std::chrono::steady_clock::now() + client.get_timeout();
+  while (true) {
+    Result<StandbyPosition> position = read_position_once(client);
+    // A follower's refill of the system rows ends all earlier versions of the cursor.
+    const bool has_version_ended = !position && position.error().code == ErrorCode::transaction_too_old;
+    if (!has_version_ended || std::chrono::steady_clock::now() >= deadline) return position;
+    std::this_thread::sleep_for(kPollInterval);
   }
-
-  if (const proto::ImportJob& job = imports->job();
-      job.state() == proto::ImportJob::PUBLISHED && job.parts(0).fingerprint() >= position.cursor.version()) {
-    position.cursor.set_version(job.parts(0).fingerprint());
-    remove_skipped_ranges(get_job_range(job), position.cursor);
-  }
-  return position;
 }
 
 Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_forced, const TransferOptions& options) {

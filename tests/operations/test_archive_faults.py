@@ -213,6 +213,8 @@ def test_writer_outlasts_an_outage_at_its_start(start_cluster, tmp_path):
             assert "retrying" in writer.stderr.readline()
             for node in cluster.nodes:
                 node.start_if_stopped()
+            # An earlier commit can precede the archive's first version.
+            wait_until(lambda: is_restorable(target), "the first version of the archive")
             wait_for_version(target, require_success(cluster, "set", "key", "value")["version"])
         finally:
             writer.kill()

@@ -1,15 +1,11 @@
 """A full restore that is killed between the publication of its rows and its last step."""
 
-import contextlib
 import re
-import select
-import socket
-import socketserver
 import subprocess
-import threading
 
 import pytest
 from archive_support import start_archiver
+from node_proxy import start_node_proxy
 from process_support import BINARY
 from test_backup import read_rows, run_command
 from test_standby_cluster import archive_uncopied_import
@@ -18,60 +14,22 @@ from test_standby_cluster import archive_uncopied_import
 FINISH_REQUEST = re.compile(rb"\x08\x02\x11.{8}\x18", re.DOTALL)
 
 
-def has_peer_closed(connection):
-    poller = select.poll()
-    poller.register(connection, select.POLLRDHUP)
-    return bool(poller.poll(0))
-
-
-@contextlib.contextmanager
-def start_node_proxy(node):
-    """Makes `node` advertise a proxy, which discards FINISH requests until `allows_finish` is set.
-
-    It always discards those of a closed connection: a killed process can leave a repetition unread in the socket.
-    """
-    host, port = node.address.split(":")
-
-    class Handler(socketserver.BaseRequestHandler):
-        def handle(self):
-            with contextlib.suppress(OSError), socket.create_connection((host, int(port))) as upstream:
-                peers = {self.request: upstream, upstream: self.request}
-                while data := (source := select.select(peers, [], [])[0][0]).recv(1 << 16):
-                    is_finish = source is self.request and FINISH_REQUEST.search(data)
-                    if is_finish and (not proxy.allows_finish or has_peer_closed(source)):
-                        proxy.has_discarded_finish.set()
-                        return
-                    peers[source].sendall(data)
-
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as proxy:
-        proxy.daemon_threads, proxy.allows_finish, proxy.has_discarded_finish = True, False, threading.Event()
-        proxy.address = f"127.0.0.1:{proxy.server_address[1]}"
-        threading.Thread(target=proxy.serve_forever).start()
-        try:
-            node.stop_process()
-            node.argv += ["--advertise", proxy.address]
-            node.start_if_stopped()
-            yield proxy
-        finally:
-            proxy.shutdown()
-
-
 def repeat_forced_restore(start_cluster, tmp_path, is_gap_closed):
     """Raises ChildProcessError if the repetition fails."""
     source, restored, archive = start_cluster(), start_cluster("--nodes", 1), tmp_path / "archive"
     with start_archiver(source, archive):
         pass
     archive_uncopied_import(source, archive, tmp_path)
-    with start_node_proxy(restored.nodes[0]) as proxy:
+    with start_node_proxy(restored.nodes[0], FINISH_REQUEST) as proxy:
         restored.wait_for_leader()
         with subprocess.Popen([BINARY, "restore", archive, "--force", "--addresses", proxy.address]) as restore:
-            has_discarded_finish = proxy.has_discarded_finish.wait(200)
+            has_discarded_finish = proxy.has_discarded_request.wait(200)
             restore.kill()
         assert has_discarded_finish
         if is_gap_closed:
             with start_archiver(source, archive):
                 pass
-        proxy.allows_finish = True
+        proxy.allows_request = True
         exit_code, result = run_command(restored, "restore", archive, "--force")
         if exit_code != 0:
             raise ChildProcessError(result)

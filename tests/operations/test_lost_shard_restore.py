@@ -1,6 +1,7 @@
 """`tillerkv restore --lost-shards`."""
 
 import random
+import re
 import signal
 import subprocess
 
@@ -9,6 +10,8 @@ import tillerkv
 from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
 from lost_shard_support import find_user_shard, kill_shard_replicas, kill_user_shard
+from node_proxy import start_node_proxy
+from process_support import BINARY
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success, write_rows
 from test_import import generate_rows, write_file
@@ -150,6 +153,27 @@ def test_follower_refills_lost_range_of_standby_cluster_before_promotion(start_c
         wait_for_version(archive, require_success(source, "set", shard["begin"] + "/later", "value")["version"])
         follower.process.send_signal(signal.SIGCONT)
         require_success(standby, "promote", "--timeout", 240)
+    assert read_rows(standby) == read_rows(source)
+
+
+def test_promotion_outlasts_refill_during_its_read_of_the_cursor(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6, "--nodes", 1), tmp_path / "archive"
+    with start_archiver(source, archive):
+        with start_follower(source, standby, archive):
+            pass
+        with start_node_proxy(standby.nodes[0], re.compile(rb"\xff/r/cursor\x00")) as proxy:
+            standby.wait_for_leader()
+            with subprocess.Popen([BINARY, "promote", "--timeout", "240", "--addresses", proxy.address]) as promotion:
+                try:
+                    assert proxy.has_discarded_request.wait(200)
+                    promotion.send_signal(signal.SIGSTOP)
+                    proxy.allows_request = True
+                    lose_shard(standby)
+                    with start_follower(source, standby, archive):
+                        promotion.send_signal(signal.SIGCONT)
+                        assert promotion.wait(300) == 0
+                finally:
+                    promotion.kill()
     assert read_rows(standby) == read_rows(source)
 
 
