@@ -252,6 +252,10 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   if (entry->header.kind == proto::CommitRequest::RENEW_LEASE && !reply.has_error()) {
     recent_renewals_.add_renewal(entry->channel_id, entry->header, entry->message.encoded_commit(), now);
   }
+  if (reply.is_reserved()) {
+    reservation_owners_.add_owner(*entry->channels, entry->channel_id,
+                                  read_commit_fields(entry->message.encoded_commit()));
+  }
   if (entry->is_abandoned) return;
   if (is_latency_sample(reply.id())) commit_latency_.add_duration(now - entry->arrival_time);
   reply_message_.mutable_commit_reply()->Swap(&reply);

@@ -10,6 +10,7 @@
 #include "node/outcome_lookup.h"
 #include "node/point_authenticator.h"
 #include "node/recent_renewals.h"
+#include "node/reservation_owners.h"
 #include "node/send_window.h"
 #include "node/validation_scheduler.h"
 #include "protocol/channel_server.h"
@@ -125,6 +126,10 @@ class CommitForwarder {
   bool accepts_deletions_ = false;
   BacklogModel backlog_model_;
   RecentRenewals recent_renewals_;
+  ReservationOwners reservation_owners_{loop_, [this](const proto::Message& message) {
+                                          if (sender_) sender_(message);
+                                          return sender_ != nullptr;
+                                        }};
   Instant transaction_start_time_;  // The last one.
   Instant commit_send_time_;        // The last one in RequestClass::commit.
   proto::Message reply_message_;    // Reused, which saves an allocation for each reply.

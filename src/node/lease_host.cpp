@@ -65,6 +65,9 @@ void LeaseHost::handle_tick() {
   // The leader reports to itself too, because its node adds the commits that it holds.
   send_report_(health_.create_report());
   if (!succession_) return;
+  if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    pipeline->end_orphaned_reservations([this](OriginId origin) { return peers_.get_peers().contains(origin); });
+  }
   succession_->handle_tick();
   peers_.advance_ages();
   announcer_.set_log_bytes_per_second(health_.get_log_bytes_per_second());

@@ -212,6 +212,10 @@ void Channel::handle_tick() {
   tick_timer_->start(tick_interval_);
 }
 
+bool Channel::is_peer_silent(Duration min_duration) const {
+  return idle_duration_ >= std::max(min_duration, tick_interval_ * (kTicksPerIdleTimeout / 2));
+}
+
 void Channel::acknowledge_bytes(std::uint64_t received_bytes) {
   if (!peer_ || !peer_->needs_acknowledgements() || received_bytes < acknowledged_bytes_ + kMinTransferBytes) return;
   acknowledged_bytes_ = received_bytes;

@@ -71,6 +71,8 @@ class Channel : private ConnectionHandler {
   Role get_peer_role() const { return peer_role_; }
   std::size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
   std::uint64_t get_received_bytes() const { return connection_ ? connection_->get_received_bytes() : 0; }
+  // Whether the peer has sent nothing for `min_duration`, and has also missed several keepalives.
+  bool is_peer_silent(Duration min_duration) const;
   // Whether long messages have been arriving since the last call.
   bool take_transfer_progress();
 

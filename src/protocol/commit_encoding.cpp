@@ -114,6 +114,15 @@ Result<void> validate_commit_header(std::string_view encoded, Role role) {
   return validate_role(role, static_cast<Role>(header.required_role));
 }
 
+Request read_commit_fields(std::string_view encoded) {
+  ByteReader reader(encoded);
+  reader.read_bytes(CommitHeader::kBytes);
+  const std::string_view fields = reader.read_string();
+  Request request;
+  if (!request.ParseFromArray(fields.data(), static_cast<int>(fields.size()))) request.Clear();
+  return request;
+}
+
 void replace_commit_id(std::string& encoded, std::uint64_t id) { std::memcpy(encoded.data(), &id, sizeof(id)); }
 
 bool CommitDecoder::decode_lists(std::string_view reads, std::size_t max_bytes) {

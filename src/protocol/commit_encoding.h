@@ -60,6 +60,8 @@ std::string encode_commit_request(const proto::CommitRequest& request);
 CommitHeader read_commit_header(std::string_view encoded);
 // Checks the size of `encoded` against its header, and that `role` may send it.
 Result<void> validate_commit_header(std::string_view encoded, Role role);
+// Returns the fields that are in neither the header nor the lists. Requires a request that a leader has accepted.
+proto::CommitRequest read_commit_fields(std::string_view encoded);
 // Requires a valid header.
 void replace_commit_id(std::string& encoded, std::uint64_t id);
 

@@ -355,6 +355,12 @@ void CommitPipeline::update_reservations(const PendingRequest& pending, proto::C
   expire_reservations();
 }
 
+void CommitPipeline::end_orphaned_reservations(absl::FunctionRef<bool(OriginId)> is_connected) {
+  if (reservations_.is_empty()) return;
+  reservations_.end_orphaned_reservations(is_connected, loop_.get_time());
+  expire_reservations();
+}
+
 void CommitPipeline::expire_reservations() {
   for (const auto& [pending, retry_delay] : reservations_.take_refusals()) {
     --waiting_count_;

@@ -40,6 +40,7 @@ class CommitPipeline {
   void handle_commit();
   void handle_confirmation(std::uint64_t round);
   void advance_contact_clock(const ContactClock::Step& step);
+  void end_orphaned_reservations(absl::FunctionRef<bool(OriginId)> is_connected);
   auto& get_lease_expiry(this auto& self) { return self.lease_expiry_; }
   // Forms no further batch.
   void stop_batches() { is_stopped_ = true; }

@@ -259,6 +259,14 @@ void Reservations::handle_decision(const PendingRequest& pending, proto::CommitR
   }
 }
 
+void Reservations::end_orphaned_reservations(absl::FunctionRef<bool(OriginId)> is_connected, Instant now) {
+  std::vector<Token> tokens;
+  for (const auto& [token, reservation] : reservations_) {
+    if (!reservation.min_held_duration && !is_connected(reservation.origin)) tokens.push_back(token);
+  }
+  for (const Token token : tokens) end_reservation(token, now);
+}
+
 std::optional<Instant> Reservations::expire_reservations(Instant now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     Reservation& reservation = reservations_.at(timers_.begin()->second);
@@ -295,6 +303,7 @@ bool Reservations::try_reserve_reads(const PendingRequest& pending, const proto:
   const Duration max_duration =
       std::clamp<Duration>(milliseconds(request.call_timeout_ms), kMaxDuration, kMaxLongDuration);
   reservation.expiry_time = now + std::min<Duration>(milliseconds(request.reservation_ms), max_duration);
+  reservation.origin = pending.origin;
   reservation.is_long = reservation.expiry_time > now + kMaxDuration;
   update_timer(reservation);
   add_range(reservation, reservation.conflict_ranges, {conflict_range.begin(), conflict_range.end()});

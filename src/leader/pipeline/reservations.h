@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <list>
@@ -68,6 +69,8 @@ class Reservations {
   std::vector<Refusal> take_refusals() { return std::exchange(refusals_, {}); }
   // Call after deciding a request that has a token or has bypassed a reservation. May set `is_reserved` in `reply`.
   void handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now);
+  // Ends the reservations that were granted through nodes which have disconnected, and so cannot monitor their owners.
+  void end_orphaned_reservations(absl::FunctionRef<bool(OriginId)> is_connected, Instant now);
   // Ends expired reservations and holds, and returns the time of the next expiry. Call after each change.
   std::optional<Instant> expire_reservations(Instant now);
 
@@ -101,6 +104,7 @@ class Reservations {
     // Set in a cooldown, which has no owner. It holds the requests for reservations of at least this duration.
     std::optional<Duration> min_held_duration;
     bool is_long = false;  // Its last grant exceeds kMaxDuration.
+    OriginId origin = 0;   // Of its last grant.
   };
 
   // Returns the reservations that `request` competes with, possibly repeated. They include its own.

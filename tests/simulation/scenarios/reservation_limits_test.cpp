@@ -1,6 +1,6 @@
 // Reservations that hold many or large commits, and many reservations at once.
-#include <gtest/gtest-spi.h>
-
+#include "client/client_core.h"
+#include "client/raw_client.h"
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -62,8 +62,8 @@ class ReservationLimitsTest : public Scenario {
     return result_name;
   }
 
-  // Reserves `key` through a commit that conflicts.
-  void reserve_key(const Database& database, const std::string& key, Duration duration) {
+  // Returns a commit that conflicts, and so reserves `key`.
+  proto::Message create_reserving_commit(const Database& database, const std::string& key, Duration duration) {
     const Version version = require_value(wait_for(set_value(database, key, "")));
     proto::Message message;
     proto::CommitRequest& request = *message.mutable_commit_request();
@@ -74,7 +74,26 @@ class ReservationLimitsTest : public Scenario {
     append_mutation(*request.mutable_mutations(), {MutationType::set, key, ""});
     request.set_reservation_token(version);
     request.set_reservation_ms(to_milliseconds(duration));
-    ASSERT_TRUE(require_value(wait_for(send_request(get_leader(), message))).commit_reply().is_reserved());
+    return message;
+  }
+
+  // Reserves `key` on the connection of `database`.
+  void reserve_key(const Database& database, const std::string& key, Duration duration) {
+    const std::shared_ptr<client::ClientCore> core = client::RawClient(database, 5s).get_core();
+    const Promise<bool> is_reserved;
+    core->post_task([core, is_reserved, message = create_reserving_commit(database, key, duration)] {
+      core->get_dispatcher().submit_request(
+          message, core->compute_deadline(5s), [is_reserved](client::Response& response) {
+            is_reserved.set_result(response.reply && response.reply->commit_reply().is_reserved());
+          });
+    });
+    ASSERT_TRUE(require_value(wait_for(is_reserved.get_future())));
+  }
+
+  std::int64_t measure_write_delay_ms(const Database& database, const std::string& key) {
+    const Duration start_time = get_time();
+    require_value(wait_for(set_value(database, key, "x")));
+    return to_milliseconds(get_time() - start_time);
   }
 
  private:
@@ -162,17 +181,41 @@ TEST_F(ReservationLimitsTest, RefusedCommitOfSessionIsNotOvertaken) {
   for (Future<Version>& commit : commits) EXPECT_TRUE(is_success(wait_for(std::move(commit))));
 }
 
-// Expected to fail: the leader does not learn that the owner of a reservation has disconnected.
-TEST_F(ReservationLimitsTest, ExpectedFailureReservationEndsWithConnectionOfOwner) {
+TEST_F(ReservationLimitsTest, ReservationEndsWithConnectionOfOwner) {
   const Database database = connect_client(get_follower());
   // Its connection closes after the reply.
-  reserve_key(database, "hot", 6s);
-  const Duration start_time = get_time();
+  Future<proto::Message> reply = send_request(get_leader(), create_reserving_commit(database, "hot", 6s));
+  ASSERT_TRUE(require_value(wait_for(std::move(reply))).commit_reply().is_reserved());
 
-  require_value(wait_for(set_value(database, "hot", "x")));
+  EXPECT_LT(measure_write_delay_ms(database, "hot"), 2000);
+}
 
-  const std::int64_t delay_ms = to_milliseconds(get_time() - start_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_ms, 2000), "delay_ms");
+TEST_F(ReservationLimitsTest, ReservationOfIdleOwnerLasts) {
+  reserve_key(connect_client(get_follower()), "hot", 6s);
+
+  EXPECT_GT(measure_write_delay_ms(connect_client(get_leader()), "hot"), 5500);
+}
+
+TEST_F(ReservationLimitsTest, ReservationEndsWhileOwnerIsSilent) {
+  const std::string node_address = get_follower().address;
+  reserve_key(connect_client(get_follower(), /*has_one_address=*/true), "hot", 6s);
+  // The hold also delays the close of the connection.
+  intercept_frames(FrameAction::hold, [node_address](const SimulatedFrame& frame) {
+    return frame.source_address == kClientAddress && frame.target_address == node_address;
+  });
+
+  EXPECT_LT(measure_write_delay_ms(connect_client(get_leader()), "hot"), 3000);
+}
+
+TEST_F(ReservationLimitsTest, ReservationEndsIfOwnerDiesWithItsNode) {
+  const Database owner = connect_client(get_follower(), /*has_one_address=*/true);
+  reserve_key(owner, "hot", 6s);
+  Machine& node = get_follower();
+  get_cluster().cut_power(node);
+  owner.close();
+
+  EXPECT_LT(measure_write_delay_ms(connect_client(get_leader()), "hot"), 2000);
+  get_cluster().start_process(node);
 }
 
 TEST_F(ReservationLimitsTest, HeldCommitsDelayNoTransactionOnOtherKeys) {
