@@ -8,4 +8,4 @@
   12 MB/s, during rebuilds for which the disks have space. A range that is declared lost limits nothing, nor does a replica that has returned and copies its rows.
 - **Test:** `BoundsLogWhileTwoReplicasAreDisconnected`. As an expected failure it stopped the replicas before the first trim, and so also counted 10,000 records of an earlier lease, which
   no limit on commits can remove. It now waits for that trim; its limit is unchanged.
-- **Cost:** Commits of all keys stop at that bound until a second replica works. A new leader counts from its own first record.
+- **Cost:** Commits of all keys stop at that bound until a second replica works. A new leader [continues the count](election-resets-log-bound.md).

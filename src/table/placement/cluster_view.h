@@ -35,6 +35,7 @@ struct ServerView {
   // The next values of Server.outage_ms and Server.log_outage_ms.
   std::uint64_t recorded_outage_ms = 0;
   std::uint64_t recorded_log_outage_ms = 0;
+  std::uint64_t unapplied_log_bytes = 0;  // The next value of that field of Server.
   // The last value reported under this lease, possibly on a closed connection; otherwise 0.
   std::uint64_t flushed_index = 0;
   // The last status with shards, in ascending order, from the open connection; otherwise null.

@@ -16,10 +16,16 @@ constexpr std::uint64_t kCreditPerLogByte = 4;
 constexpr std::int64_t kMinLagBytes = std::int64_t{256} << 10;
 // The lag of a stalled replica, in multiples of max_lag_bytes. That is 2 GiB by default, half of the smallest log disk.
 constexpr std::int64_t kStalledLagFactor = 64;
+// Each change of Server.unapplied_log_bytes takes a topology record. It reaches its maximum in this many steps.
+constexpr std::int64_t kRecordedLagStepCount = 64;
 
 }  // namespace
 
 void CommitThrottle::set_topology(const proto::Topology& topology) {
+  for (const proto::Server& server : topology.servers()) {
+    servers_.try_emplace(server.name(),
+                         Progress{.earlier_lag_bytes = static_cast<std::int64_t>(server.unapplied_log_bytes())});
+  }
   std::set<std::set<std::string_view>> name_sets;
   for (const proto::Shard& shard : topology.shards()) {
     if (!shard.is_lost()) name_sets.emplace(shard.replicas().begin(), shard.replicas().end());
@@ -63,7 +69,8 @@ void CommitThrottle::record_progress(const std::string& name, std::uint64_t appl
             .limit_offset = advance_limit(server.limit_offset, lag_bytes),
             .lag_limit_offset = advance_limit(server.lag_limit_offset, max_lag_bytes_),
             .stall_start = stall_start,
-            .is_stalled = stall_start && now - *stall_start >= kStallTimeout};
+            .is_stalled = stall_start && now - *stall_start >= kStallTimeout,
+            .earlier_lag_bytes = applied_index < history_.get_first_index() ? server.earlier_lag_bytes : 0};
 }
 
 void CommitThrottle::remove_server(const std::string& name, bool is_copying) {
@@ -73,10 +80,10 @@ void CommitThrottle::remove_server(const std::string& name, bool is_copying) {
 
 std::optional<CommitThrottle::Limit> CommitThrottle::compute_limit() const {
   const auto get_rank = [](const Progress& server) {
-    return server.is_connected ? std::tuple(true, !server.is_stalled, server.limit_offset, server.applied_index)
-                               : std::tuple(false, server.is_copying, server.applied_offset, server.applied_index);
+    return server.is_connected
+               ? std::tuple(true, !server.is_stalled, server.limit_offset, server.applied_index)
+               : std::tuple(false, server.is_copying, server.get_lag_start_offset(), server.applied_index);
   };
-  const std::int64_t stalled_lag_bytes = kStalledLagFactor * max_lag_bytes_;
   std::optional<Limit> lowest;
   const auto lower_limit = [&](const std::string& name, std::int64_t offset) {
     if (!lowest || offset < lowest->offset) lowest = Limit{name, offset};
@@ -98,15 +105,38 @@ std::optional<CommitThrottle::Limit> CommitThrottle::compute_limit() const {
     const auto& [name, server] = second_best ? *second_best : *best;
     if (server.is_copying) continue;
     if (!server.is_connected) {
-      lower_limit(name, server.applied_offset + std::max(stalled_lag_bytes, log_retention_bytes_));
+      lower_limit(name, server.get_lag_start_offset() + get_max_disconnected_lag_bytes());
     } else if (server.is_stalled) {
-      lower_limit(name, server.applied_offset + stalled_lag_bytes);
+      lower_limit(name, server.get_lag_start_offset() + kStalledLagFactor * max_lag_bytes_);
     } else {
       // Only most replicas together refuse commits for a lack of space.
       lower_limit(name, is_complete ? server.limit_offset : server.lag_limit_offset);
     }
   }
   return lowest;
+}
+
+std::int64_t CommitThrottle::get_max_disconnected_lag_bytes() const {
+  return std::max(kStalledLagFactor * max_lag_bytes_, log_retention_bytes_);
+}
+
+std::map<std::string, std::int64_t> CommitThrottle::compute_unapplied_bytes(std::int64_t committed_offset) const {
+  std::map<std::string, std::int64_t> unapplied_bytes;
+  for (const auto& [name, server] : servers_) {
+    if (server.earlier_lag_bytes != 0) unapplied_bytes[name] = server.earlier_lag_bytes;
+  }
+  const std::int64_t max_bytes = get_max_disconnected_lag_bytes();
+  const std::int64_t step_bytes = std::max<std::int64_t>(max_bytes / kRecordedLagStepCount, 1);
+  const auto is_working = [](const auto& replica) { return replica->second.is_working(); };
+  for (const ReplicaSet& replicas : replica_sets_) {
+    if (std::ranges::count_if(replicas, is_working) >= 2) continue;
+    for (const auto& replica : replicas) {
+      if (is_working(replica)) continue;
+      const std::int64_t lag_bytes = committed_offset - replica->second.get_lag_start_offset();
+      unapplied_bytes[replica->first] = lag_bytes >= max_bytes ? max_bytes : lag_bytes / step_bytes * step_bytes;
+    }
+  }
+  return unapplied_bytes;
 }
 
 }  // namespace tillerkv

@@ -15,7 +15,8 @@ namespace tillerkv {
 // Flow control from the shard replicas to the leader. Each connected server permits commits up to a log offset, and
 // each shard permits what its second-best connected replica does. While another one applies records, a stalled
 // replica permits a far longer lag: slower commits would not help it, but the log is not trimmed without it. The same
-// holds for a disconnected replica if no two are connected. Performs no I/O.
+// holds for a disconnected replica if no two are connected. That lag includes Server.unapplied_log_bytes of earlier
+// leases. Performs no I/O.
 class CommitThrottle {
  public:
   struct Limit {
@@ -37,6 +38,8 @@ class CommitThrottle {
 
   // Returns the lowest limit of any shard.
   std::optional<Limit> compute_limit() const;
+  // Returns the next values of Server.unapplied_log_bytes, by name. An absent value is 0.
+  std::map<std::string, std::int64_t> compute_unapplied_bytes(std::int64_t committed_offset) const;
 
  private:
   struct Progress {
@@ -48,9 +51,15 @@ class CommitThrottle {
     std::int64_t lag_limit_offset = 0;   // Like limit_offset, without regard to the space credit.
     std::optional<Instant> stall_start;  // Since then, applied_index has been below the commit index and unchanged.
     bool is_stalled = false;
+    std::int64_t earlier_lag_bytes = 0;  // At the start of the lease. 0 once the server has applied those records.
+
+    bool is_working() const { return is_connected ? !is_stalled : is_copying; }
+    std::int64_t get_lag_start_offset() const { return applied_offset - earlier_lag_bytes; }
   };
   using Servers = std::map<std::string, Progress>;
   using ReplicaSet = std::vector<Servers::const_iterator>;
+
+  std::int64_t get_max_disconnected_lag_bytes() const;
 
   const LogSizeHistory& history_;
   std::int64_t max_lag_bytes_;

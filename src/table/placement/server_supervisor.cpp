@@ -243,6 +243,10 @@ ClusterView ServerSupervisor::create_view() const {
     const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
     server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
   }
+  for (const auto& [name, bytes] : throttle_.compute_unapplied_bytes(get_committed_offset())) {
+    if (const auto server = view.servers.find(name); server != view.servers.end())
+      server->second.unapplied_log_bytes = bytes;
+  }
   balance_damper_.describe_servers(loop_.get_time(), view);
   view.unix_time_ms = log_.median_time_ms;
   view.shard_ages = shard_ages_.compute_ages(loop_.get_time());

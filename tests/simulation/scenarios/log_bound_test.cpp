@@ -28,7 +28,7 @@ class LogBoundTest : public IdentityTest {
   }
 
   // Returns the commit that waits.
-  Future<Version> write_until_throttled() {
+  Future<Version> write_until_throttled(int min_commit_count = 60) {
     SimulatedRandom& random = get_network().get_scheduler().get_random();
     std::string value(kValueBytes, '\0');
     for (int count = 0; count < 80; ++count) {
@@ -37,14 +37,18 @@ class LogBoundTest : public IdentityTest {
       require_value(transaction.set("item", value));
       Future<Version> commit = transaction.commit();
       run_for(100ms);
-      if (count >= 60 && !commit.await_ready()) return commit;
+      if (count >= min_commit_count && !commit.await_ready()) return commit;
       require_value(wait_for(std::move(commit)));
+      ++commit_count_;
     }
     throw std::runtime_error("80 commits were not throttled");
   }
 
+  int get_commit_count() const { return commit_count_; }
+
  private:
   std::optional<Database> database_;
+  int commit_count_ = 0;
 };
 
 TEST_F(LogBoundTest, CommitsResumeAfterRebuildOfTwoReplicas) {
@@ -55,6 +59,26 @@ TEST_F(LogBoundTest, CommitsResumeAfterRebuildOfTwoReplicas) {
   EXPECT_THAT(get_node_status(get_leader()).throttle_reason(), testing::HasSubstr("it is down"));
   wait_until([&] { return commit.await_ready(); }, 40s);
   require_value(wait_for(std::move(commit)));
+}
+
+TEST_F(LogBoundTest, BoundHoldsAcrossElectionsUntilSecondReplicaReturns) {
+  kill_tables({0, 1});
+  write_until_throttled();
+  run_for(1s);
+  for (int count = 0; count < 3; ++count) {
+    Machine& leader = get_leader();
+    get_cluster().kill_process(leader);
+    get_cluster().start_process(leader);
+    run_for(1s);
+  }
+  Future<Version> commit = write_until_throttled(/*min_commit_count=*/0);
+  EXPECT_LE(get_commit_count(), 70);
+
+  start_tables({0});
+  wait_until([&] { return commit.await_ready(); }, 5s);
+  require_value(wait_for(std::move(commit)));
+  run_for(2s);
+  EXPECT_EQ(find_server(get_monitor().get_topology(), "table0")->unapplied_log_bytes(), 0);
 }
 
 TEST_F(LogBoundTest, CommitsResumeOnceSecondReplicaReturns) {

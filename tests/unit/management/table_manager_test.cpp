@@ -1,7 +1,6 @@
 #include "table/placement/table_manager.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -250,14 +249,18 @@ TEST_F(TableManagerTest, BoundsLogWhileTwoReplicasAreDisconnected) {
   EXPECT_GE(run_steps(1200), 5000);
   const std::uint64_t retained_count = log_.commit_index - log_.trim_index;
   EXPECT_LE(retained_count, 6500);
+  // The fixture has cluster version 3.
+  EXPECT_EQ(log_.topology->servers(0).unapplied_log_bytes(), 0);
 }
 
-// Expected to fail: a new leader counts the log from its own first record.
-TEST(CommitThrottleTest, ExpectedFailureElectionKeepsBoundOfLog) {
+TEST(CommitThrottleTest, ElectionKeepsBoundOfLog) {
   constexpr std::int64_t kMaxLagBytes = 1000;
   proto::Topology topology;
   proto::Shard& shard = *topology.add_shards();
-  for (const char* name : {"first_down", "second_down", "working"}) shard.add_replicas(name);
+  for (const char* name : {"first_down", "second_down", "working"}) {
+    shard.add_replicas(name);
+    topology.add_servers()->set_name(name);
+  }
   // A lease that starts at `first_index` offers 100 records of kMaxLagBytes. Returns the number that are permitted.
   const auto count_permitted_records = [&](std::uint64_t first_index) {
     LogSizeHistory history({first_index, 0}, 1, 1000 * kMaxLagBytes);
@@ -270,6 +273,9 @@ TEST(CommitThrottleTest, ExpectedFailureElectionKeepsBoundOfLog) {
       throttle.record_progress("working", first_index + record_count, offset, Instant());
       if (offset > throttle.compute_limit().value_or(CommitThrottle::Limit{}).offset) break;
     }
+    auto unapplied_bytes = throttle.compute_unapplied_bytes(record_count * kMaxLagBytes);
+    for (proto::Server& server : *topology.mutable_servers())
+      server.set_unapplied_log_bytes(unapplied_bytes[server.name()]);
     return record_count;
   };
   const int first_count = count_permitted_records(1);
@@ -277,7 +283,29 @@ TEST(CommitThrottleTest, ExpectedFailureElectionKeepsBoundOfLog) {
 
   const int second_count = count_permitted_records(1 + first_count);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(second_count, 1), "second_count");
+  EXPECT_LE(second_count, 1);
+}
+
+TEST_F(TableManagerTest, RecordsUnappliedLogOnlyWhileTwoStoresFail) {
+  proto::Topology topology = *log_.topology;
+  topology.set_cluster_version(kClusterVersion4);
+  log_.append_topology(topology);
+  const auto stop_store = [this](int index) {
+    servers_[index].records_per_step = 0;
+    servers_[index].error = Error{ErrorCode::io_error, "the disk has failed"};
+  };
+  stop_store(0);
+  run_steps(200);
+  EXPECT_EQ(log_.topology->servers(0).unapplied_log_bytes(), 0);
+
+  stop_store(1);
+  run_steps(1200);
+  for (const int index : {0, 1}) EXPECT_EQ(log_.topology->servers(index).unapplied_log_bytes(), 6400 * kRecordBytes);
+  EXPECT_EQ(log_.topology->servers(2).unapplied_log_bytes(), 0);
+
+  servers_[1].records_per_step = 1000;
+  run_steps(100);
+  for (const proto::Server& server : log_.topology->servers()) EXPECT_EQ(server.unapplied_log_bytes(), 0);
 }
 
 TEST(CommitThrottleTest, IgnoresFullReplicaWhileAnotherIsDown) {
