@@ -40,5 +40,6 @@ Proof: let the binding's election have epoch E, and let the committed record hav
 ever committed, two different logs would be committed, whatever the present election does. The other rules exclude that, so E commits nothing, and has excluded no disk.
 The second option above differs: it has no committed record as evidence.
 
-`BindingsBeyondEpochGapBlockNoRecovery` reads `no_leader` without it. The Spin model does not contain this rule. A binding of a 0.3.0 candidate lacks the epoch, and
-still relies on the gap.
+`BindingsBeyondEpochGapBlockNoRecovery` reads `no_leader` without it. The Spin model does not contain this rule. At cluster version 3, a binding lacks the epoch, and
+still relies on the gap: a replica of 0.3.0 would replace the entry of an earlier election for the same disk, and so could lower that epoch. A model found that by reading (model-labelled).
+`BindingsHaveNoAdoptedEpochAtClusterVersion3` tests it.
