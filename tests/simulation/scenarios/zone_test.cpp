@@ -68,8 +68,13 @@ class ZoneTest : public Scenario {
     };
     const auto wait_for_rows = [&](int index) {
       const std::uint64_t commit_index = get_monitor().get_commit_index();
-      wait_until([&] { return get_monitor().have_rows_caught_up(get_table(index), commit_index); });
-      EXPECT_EQ(get_monitor().get_shard_status(get_table(index)).copied_bytes() > 0, has_log_gap) << index;
+      // The leader may move the shard to the zone's other table server before the returned replica has caught up.
+      const auto get_replica = [&]() -> Machine& {
+        const proto::Shard& shard = get_monitor().get_topology().shards(0);
+        return get_table(contains_name(shard.replicas(), get_table(index).name) ? index : index + options.zone_count);
+      };
+      wait_until([&] { return get_monitor().have_rows_caught_up(get_replica(), commit_index); });
+      EXPECT_EQ(get_monitor().get_shard_status(get_replica()).copied_bytes() > 0, has_log_gap) << index;
     };
     stop_zone(0);
     run_for(20s);
