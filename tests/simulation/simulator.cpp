@@ -197,6 +197,9 @@ int main(int argc, char** argv) {
   app.add_flag("--owner-leases", options.focus.has_owner_leases, "Run engines with owner leases in every seed");
   app.add_flag("--imports", options.focus.has_imports, "Run imports and prefix restores in every seed");
   app.add_flag("--wrong-suspicions", options.focus.has_wrong_suspicions, "Bound the suspicion timeout in every seed");
+  app.add_option("--cluster-version", options.focus.cluster_version, "The cluster version of every seed")
+      ->check(CLI::Range(kMinClusterVersion, get_max_cluster_version()))
+      ->capture_default_str();
   app.add_flag("-v,--verbose", options.verbosity, "Print faults and log messages; twice: every frame too");
   app.add_flag("--probes", options.prints_probes, "Print how often each rare branch and fault occurred");
   app.add_flag("--hashes", options.prints_hashes, "Print the trace hash of each seed");

@@ -124,6 +124,7 @@ void add_owner_leases(checker::WorkloadOptions& workload) {
 
 ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& focus) {
   ClusterOptions options = get_default_options();
+  options.cluster_version = focus.cluster_version;
   options.log_member_count = random.draw_bool(0.8) ? 3 : 5;
   options.table_count =
       std::max<int>(options.log_member_count, random.draw_bool(0.5) ? 3 : random.draw_logarithmic(3, 7));

@@ -46,6 +46,7 @@ struct SeedFocus {
   bool has_zone_faults = false;
   bool has_owner_leases = false;  // Only this focus adds them.
   bool has_imports = false;       // Only this focus adds them.
+  ClusterVersion cluster_version = kClusterVersion4;
 };
 
 // The production defaults, with small segments and a light workload.

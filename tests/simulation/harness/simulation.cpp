@@ -211,6 +211,7 @@ SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
   const auto draw_options = focus.has_zone_faults ? draw_zone_options : draw_availability_options;
   SimulatedRandom option_random(seed);
   auto options = checks_availability ? std::optional(draw_options(option_random)) : std::nullopt;
+  if (options) options->cluster_version = focus.cluster_version;
   if (options && focus.has_owner_leases) add_owner_leases(options->workload);
   Simulation simulation(seed, std::move(options), focus);
   const SimulatedScheduler& scheduler = simulation.get_scheduler();
