@@ -94,8 +94,10 @@ void ClientRecord::add_outcome(std::string_view client_id, const StoredOutcome& 
 
 void ClientRecord::discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last,
                                     std::string& mutations) {
-  (is_session_sequence(last) ? session_outcomes_ : caller_outcomes_)
-      .discard_outcomes(client_id, first, std::min(last, get_session_end()), mutations);
+  OutcomeSet& outcomes = is_session_sequence(last) ? session_outcomes_ : caller_outcomes_;
+  // A tombstone has no outcome to discard, and the key of an overflow row would contain the deleted client ID.
+  if (is_deleted_ && !outcomes.extends_watermark(first)) return;
+  outcomes.discard_outcomes(client_id, first, std::min(last, get_session_end()), mutations);
 }
 
 void ClientRecord::open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations,

@@ -261,7 +261,7 @@ void OutcomeSet::clear_overflow_rows(std::string_view client_id, Run range, std:
 void OutcomeSet::discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last,
                                   std::string& mutations) {
   // The row of an overflowed run may cover sequences below `first`, which would become undecided if it were cleared.
-  first = first <= watermark_ + 1 ? watermark_ + 1 : std::max(first, last_overflow_run_end_ + 1);
+  first = extends_watermark(first) ? watermark_ + 1 : std::max(first, last_overflow_run_end_ + 1);
   if (first > last) return;
   outcomes_.erase(std::ranges::lower_bound(outcomes_, first, {}, &StoredOutcome::sequence),
                   std::ranges::upper_bound(outcomes_, last, {}, &StoredOutcome::sequence));

@@ -63,6 +63,8 @@ class OutcomeSet {
   // `overflow_row` is the value of that first row, or empty; it is used only if needs_overflow_row(sequence).
   Result<std::optional<StoredOutcome>> find_outcome(std::uint64_t sequence, std::string_view overflow_row) const;
   const StoredOutcome* find_inline_outcome(std::uint64_t sequence) const;
+  // Whether discarding the outcomes from `first` on leaves no gap, and so writes no overflow row.
+  bool extends_watermark(std::uint64_t first) const { return first <= watermark_ + 1; }
   // 0 if none has committed.
   std::uint64_t get_last_committed_sequence() const {
     return last_committed_sequence_ == base_ ? 0 : last_committed_sequence_;

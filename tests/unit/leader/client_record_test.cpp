@@ -215,6 +215,23 @@ TEST(ClientRecordTest, FullPipelineStaysInlineAndCompact) {
   }
 }
 
+TEST(ClientRecordTest, AcknowledgementsOfFencedSessionWriteNoRowOfDeletedClient) {
+  StoredClient client;
+  client.open_session();
+  client.commit_sequence(kFirst);
+  client.apply_change([](ClientRecord& record, std::string& mutations) {
+    record.erase_outcomes(kClientId, mutations);
+    record.open_session(kClientId, 8, mutations);
+    record.mark_deleted(/*version=*/9);
+  });
+
+  for (std::uint64_t offset = 2; offset < 40; offset += 2) client.discard_sequences(kFirst + offset, kFirst + offset);
+  EXPECT_EQ(client.count_overflow_rows(), 0);
+
+  client.discard_sequences(1, kFirst + 40);
+  EXPECT_EQ(client.find_outcome(kFirst + 40).value().error_code, ErrorCode::outcome_discarded);
+}
+
 TEST(ClientRecordTest, ReadsFormatVersion1) {
   // Generation 2; watermark 3; sequences 10 to 12 discarded; overflow rows through 5; then sequence 13 at version 99.
   const std::string row = std::string{1, 2, 7, 10, 3, 10, 12, 13, 13, 5, 13, 0, 99} + "hashhash";
