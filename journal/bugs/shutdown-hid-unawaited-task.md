@@ -14,6 +14,16 @@ Found by a model that read the code, and in further forms by a model acting as t
 - **Cost.** The variables of cancelled tasks live until the tasks with a pending call have ended. Time was not measured.
   A function that has cancelled a holder itself, without awaiting it, can fail if it is reading at the shutdown. That is reported.
 
+## If the forgotten task uses another transaction
+
+Found by a model acting as tester (model-labelled). The omissions above caused it, so 0.3.0 does not have it.
+
+- **Symptom.** Half of a transfer committed if the forgotten task ran a block in its `finally` clause, awaited a task inside its own `run`, or had the credit in a done callback.
+- **Cause.** A task's references were dropped for all transactions when one of its own calls continued, and restored only on some paths.
+- **Fix.** No references are dropped or restored. The proof for one transaction disregards those of its own task, of tasks that the application had cancelled, and of tasks that read it and then ended normally.
+- **Test.** Nine further cases of `test_end_of_asyncio_run_releases_no_transaction`, which failed before.
+- **Cost.** During a shutdown, a `run` that was reading needs the proof. Time was not measured.
+
 ## If the function suppresses its cancellation
 
 Found by the model that wrote the fix above (model-labelled).

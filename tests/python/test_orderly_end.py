@@ -329,6 +329,36 @@ async def write_after_own_run(db, tx):
     await db.run(read_until_shutdown)
     tx.set(b"credit", b"1")
 
+async def write_after_cleanup_block(db, tx):
+    try:
+        await asyncio.sleep(3600)
+        tx.set(b"credit", b"1")
+    finally:
+        async with db.begin() as other:
+            other.set(b"audit", b"1")
+
+async def read_and_await(tx, task):
+    await read_until_shutdown(tx)
+    await task
+
+async def write_after_child_task(db, tx):
+    await db.run(lambda other: read_and_await(other, asyncio.create_task(asyncio.sleep(3600))))
+    tx.set(b"credit", b"1")
+
+async def exit_during_child_task(db, form, start_child):
+    async def write(tx):
+        async with asyncio.TaskGroup() as group:
+            child = (group if form == "group" else asyncio).create_task(start_child(tx))
+            await asyncio.sleep(0)
+            has_started.set()
+            await read_until_shutdown(tx)
+        await asyncio.wait([child])
+        tx.set(b"gold", b"1")
+
+    has_started = asyncio.Event()
+    asyncio.create_task(db.run(write))
+    await has_started.wait()
+
 async def exit_during_work(db, form, start_work):
     async def write(tx):
         tx.set(b"gold", b"1")
@@ -446,8 +476,11 @@ def test_end_of_asyncio_run_hides_no_unawaited_task(db, shared_cluster, has_mist
         "asyncio.gather(asyncio.sleep(3600, tx))",
         "asyncio.create_task(suppress_cancellation(tx))",
         "asyncio.create_task(write_after_own_run(db, tx))",
+        "asyncio.create_task(write_after_cleanup_block(db, tx))",
+        "asyncio.create_task(write_after_child_task(db, tx))",
+        "asyncio.create_task(db.run(read_until_shutdown)).add_done_callback(lambda task: (task.result(), tx))",
     ],
-    ids=["callback", "gather", "suppression", "own_run"],
+    ids=["callback", "gather", "suppression", "own_run", "cleanup_block", "child_task", "done_callback"],
 )
 def test_end_of_asyncio_run_releases_no_transaction(db, shared_cluster, form, work):
     statement = f"await exit_during_work(db, {form!r}, lambda tx: {work})"
@@ -468,6 +501,23 @@ def test_end_of_asyncio_run_releases_no_transaction(db, shared_cluster, form, wo
 def test_end_of_asyncio_run_commits_beside_harmless_task(db, shared_cluster, statement):
     result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
     assert (result.returncode, db.snapshot().get(b"gold")) == (0, b"1"), result.stderr
+
+
+@pytest.mark.parametrize("form", ["group", "wait"])
+@pytest.mark.parametrize(
+    "child, expected",
+    [
+        ("asyncio.sleep(3600)", None),
+        ("suppress_cancellation(None)", None),
+        ("read_and_await(tx, asyncio.create_task(asyncio.sleep(3600)))", None),
+        ("read_until_shutdown(tx)", b"1"),
+    ],
+    ids=["sleeping", "suppressing", "reading_and_awaiting", "reading"],
+)
+def test_end_of_asyncio_run_commits_only_if_child_tasks_complete(db, shared_cluster, form, child, expected):
+    statement = f"await exit_during_child_task(db, {form!r}, lambda tx: {child})"
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    assert (result.returncode, db.snapshot().get(b"gold")) == (0 if expected else 1, expected), result.stderr
 
 
 def test_function_that_suppresses_the_shutdown_hides_no_cancelled_task(db, shared_cluster):

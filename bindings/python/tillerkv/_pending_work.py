@@ -24,8 +24,9 @@ from typing import Any
 from . import _native, _reachability
 from ._call_order import sleep_in_call
 from ._common import PENDING_WORK_REASON, TransactionBase
+from ._forward_search import find_reachable_ids
 from ._interruption import is_runner_closing
-from ._shutdown_references import release_references
+from ._shutdown_references import list_references
 
 # These bound the time of each call.
 _MAX_OBJECT_COUNT = 100_000
@@ -71,13 +72,15 @@ class _Marker:
 class WorkScope:
     """Identifies the work that a task starts between its creation or first use of a transaction, and `close`."""
 
-    __slots__ = ("_marker", "_task", "_has_interrupted_holder")
+    __slots__ = ("_marker", "_task", "_has_interrupted_holder", "interrupted_tasks")
 
     def __init__(self, transaction: TransactionBase) -> None:
         marker = _Marker(transaction, self)
         self._marker = weakref.ref(marker, _open_scopes.discard)
         self._task = _get_task_reference()
         self._has_interrupted_holder = False
+        # Those that the end of `asyncio.run` has cancelled, if they have a done callback or the scope refers to them.
+        self.interrupted_tasks: list[Any] = []
         _open_scopes.add(self._marker)
         older_markers = _current_scopes.get()[-_MAX_SCOPE_COUNT:]
         _current_scopes.set((*filter(_is_open, older_markers), marker))
@@ -130,6 +133,19 @@ class WorkScope:
             if is_held or _is_held_by(transaction, _list_failure_frames(list(tasks))):
                 transaction._transaction.invalidate(PENDING_WORK_REASON)
 
+    def record_shutdown(self, transaction: TransactionBase, children: list[Any]) -> None:
+        """Call this before a shutdown cancels `children`, the tasks of this scope."""
+        work = [value for value in self._list_work() if _is_pending(value) and not _may_be_ready(value)]
+        self._has_interrupted_holder = _is_held_by(transaction, itertools.filterfalse(is_cancelling, work))
+        owner = self._task and self._task()
+        chains = [value for task in (owner, *children) for value in _reachability._list_await_chain(task)]
+        reachable_ids, is_complete = find_reachable_ids(chains, [transaction])
+        self.interrupted_tasks = [
+            task
+            for task in children
+            if getattr(task, "_callbacks", True) or id(task) in reachable_ids or not is_complete
+        ]
+
     def _remove_marker(self) -> bool:
         """Returns False after the first call, and in another task, for which the work may be waiting."""
         if (marker := self._marker()) is None or not marker.is_open:
@@ -164,22 +180,18 @@ def _is_open(marker: _Marker) -> bool:
 
 
 def interrupt_scopes(tasks: set[Any]) -> set[Any]:
-    """Call this before a shutdown cancels `tasks`. Returns those that have begun or used an uncommitted transaction.
-
-    An explicit commit then fails if its scope has started one of `tasks`, and its work holds the transaction now.
-    """
+    """Call this before a shutdown cancels `tasks`. Returns those that have begun or used an uncommitted transaction."""
     owners: set[Any] = set()
-    parent_markers: set[_Marker] = set()
+    children_by_marker: dict[_Marker, list[Any]] = collections.defaultdict(list)
     for task in tasks:
         for marker in filter(_is_open, _list_markers(task)):
             if marker.scope._task is weakref.ref(task):
                 owners.add(task)
-            else:
-                parent_markers.add(marker)
-    for marker in parent_markers:
+            elif not is_cancelling(task):
+                children_by_marker[marker].append(task)
+    for marker, children in children_by_marker.items():
         if (transaction := marker.transaction()) is not None:
-            work = [value for value in marker.scope._list_work() if _is_pending(value) and not _may_be_ready(value)]
-            marker.scope._has_interrupted_holder = _is_held_by(transaction, itertools.filterfalse(is_cancelling, work))
+            marker.scope.record_shutdown(transaction, children)
     return owners
 
 
@@ -326,23 +338,27 @@ async def await_release(
     work: list[Any],
     task: "asyncio.Task[Any] | None",
     defer_cancellation: Callable[[], bool],
+    list_completed_tasks: Callable[[], list[Any]] = list,
 ) -> bool:
-    """Does what `_reachability.await_release` does, for a transaction whose scope has returned `work`."""
-    release_references(asyncio.current_task())
-    # The application has cancelled these itself, so a later shutdown takes no work from them.
-    cancelled_tasks = weakref.WeakSet(filter(is_cancelling, work))
-    if cancelled_tasks and is_runner_closing():
-        cancelled_tasks.clear()
+    """Does what `_reachability.await_release` does, for a transaction whose scope has returned `work`.
 
-    async def sleep(delay: float) -> None:
-        await _sleep_in_check(defer_cancellation, delay)
-        for cancelled_task in cancelled_tasks:
-            release_references(cancelled_task)
+    `task` is the current task if its local variables do not count. `list_completed_tasks` returns the other tasks whose
+    work for this transaction a shutdown has not cut short.
+    """
+    # The application has cancelled these itself, so a later shutdown takes no work from them.
+    exempt_tasks = weakref.WeakSet(filter(is_cancelling, work))
+    if exempt_tasks and is_runner_closing():
+        exempt_tasks.clear()
+    exempt_tasks.add(asyncio.current_task())
+
+    def list_roots() -> list[object]:
+        return _reachability._list_await_chain(task) + list_references({*exempt_tasks, *list_completed_tasks()})
 
     # `wait_for` leaves them in a reference cycle, which may have reached the oldest generation.
     frames = _list_failure_frames(work)
     with _watch_failures(reference, work):
-        return await _reachability.await_release(reference, task, frames, sleep)
+        sleep = functools.partial(_sleep_in_check, defer_cancellation)
+        return await _reachability.await_release(reference, list_roots, frames, sleep)
 
 
 @contextlib.contextmanager

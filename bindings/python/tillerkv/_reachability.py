@@ -33,10 +33,12 @@ _MAX_SEARCH_WIDTH = 64
 _CONTAINER_TYPES = (list, tuple, dict, set, frozenset, collections.deque)
 _TASK_TYPES = (asyncio.Task, getattr(asyncio.tasks, "_PyTask"))
 
+_RootLister = Callable[[], list[object]]
+
 
 def wait_for_release(reference: weakref.ref[Any]) -> bool:
     """Returns False if the referent of `reference` stays reachable."""
-    for delay in _iterate_delays(reference, None, []):
+    for delay in _iterate_delays(reference, list, []):
         if delay is None:
             return False
         if delay:
@@ -46,17 +48,17 @@ def wait_for_release(reference: weakref.ref[Any]) -> bool:
 
 async def await_release(
     reference: weakref.ref[Any],
-    task: "asyncio.Task[Any] | None",
+    list_roots: _RootLister,
     frames: list[object],
     sleep: Callable[[float], Awaitable[None]],
 ) -> bool:
-    """Like `wait_for_release`. `task` is the current task if its local variables do not count.
+    """Like `wait_for_release`. The references of the results of `list_roots` do not count.
 
     `frames` are of ended calls, and save a search of the heap for them. This call empties the list.
     """
-    delays, results = _iterate_delays(reference, task, frames), list[float | None]()
+    delays, results = _iterate_delays(reference, list_roots, frames), list[float | None]()
     while True:
-        # The garbage collector sees the variables of `task` only while it is suspended.
+        # The garbage collector sees the variables of the current task only while it is suspended.
         asyncio.get_running_loop().call_soon(lambda: results.append(next(delays, -1)), context=contextvars.Context())
         await sleep(0)
         delay = results.pop() if results else None
@@ -67,23 +69,23 @@ async def await_release(
 
 
 def _iterate_delays(
-    reference: weakref.ref[Any], task: "asyncio.Task[Any] | None", frames: list[object]
+    reference: weakref.ref[Any], list_roots: _RootLister, frames: list[object]
 ) -> Iterator[float | None]:
     """Tries the proofs in order of their cost until one holds. Yields the delay before the next, and finally None."""
-    if _is_owned_by(reference, _list_await_chain(task) + frames, _MAX_QUICK_OBJECT_COUNT):
+    if _is_owned_by(reference, list_roots() + frames, _MAX_QUICK_OBJECT_COUNT):
         return
-    if _is_inert(reference, task, 1, frames):
+    if _is_inert(reference, list_roots, 1, frames):
         return
     frames.clear()
     for generation, iteration_count in enumerate(_ITERATION_COUNTS):
         for delay in (0,) * iteration_count + (_THREAD_DELAYS if generation == 2 else _THREAD_DELAYS[:generation]):
             yield delay
-            if _is_owned_by(reference, _list_await_chain(task), _MAX_QUICK_OBJECT_COUNT):
+            if _is_owned_by(reference, list_roots(), _MAX_QUICK_OBJECT_COUNT):
                 return
-        if _is_inert(reference, task, max(generation, 1), []):
+        if _is_inert(reference, list_roots, max(generation, 1), []):
             return
         _collect_garbage(generation)
-        if reference() is None or generation > 0 and _search_heap(reference, task):
+        if reference() is None or generation > 0 and _search_heap(reference, list_roots):
             return
     yield None
 
@@ -95,15 +97,13 @@ def _collect_garbage(generation: int) -> None:
     tasks.clear()
 
 
-def _is_inert(
-    reference: weakref.ref[Any], task: "asyncio.Task[Any] | None", generation: int, frames: list[object]
-) -> bool:
-    roots = _list_await_chain(task) + frames + list_inert_objects(generation)
+def _is_inert(reference: weakref.ref[Any], list_roots: _RootLister, generation: int, frames: list[object]) -> bool:
+    roots = list_roots() + frames + list_inert_objects(generation)
     return _is_owned_by(reference, roots, _MAX_QUICK_OBJECT_COUNT + _OBJECT_COUNT_PER_ROOT * len(roots))
 
 
-def _search_heap(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None") -> bool:
-    roots = _list_await_chain(task) + list_inert_objects(2)
+def _search_heap(reference: weakref.ref[Any], list_roots: _RootLister) -> bool:
+    roots = list_roots() + list_inert_objects(2)
     return _has_only_exempt_holders(reference, roots) or _is_owned_by(reference, roots, _MAX_OBJECT_COUNT)
 
 

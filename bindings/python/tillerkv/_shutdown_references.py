@@ -7,9 +7,8 @@ that nothing refers to the transaction fails, as it does without a shutdown.
 import asyncio
 import contextvars
 import gc
-import inspect
-import traceback
 import weakref
+from collections.abc import Iterable
 from typing import Any
 
 from ._reachability import _list_await_chain
@@ -18,12 +17,11 @@ _references_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, dict[A
 _references_by_loop = weakref.WeakKeyDictionary()
 
 
-def retain_references(loop: asyncio.AbstractEventLoop, tasks: set[Any], callers: set[Any]) -> None:
+def retain_references(loop: asyncio.AbstractEventLoop, tasks: Iterable[Any], callers: set[Any]) -> None:
     """Call this before a cancelled task resumes. It lasts until `callers`, which may yet commit, have ended."""
     if not callers:
         return
     references: dict[Any, list[object]] = {task: gc.get_referents(task, *_list_await_chain(task)) for task in tasks}
-    references[None] = []  # Only the end of the last caller empties it.
     _references_by_loop[loop] = references
 
     def remove_caller(task: Any) -> None:
@@ -35,16 +33,7 @@ def retain_references(loop: asyncio.AbstractEventLoop, tasks: set[Any], callers:
         task.add_done_callback(remove_caller, context=contextvars.Context())
 
 
-def release_references(task: "asyncio.Task[Any] | None") -> None:
-    """For a `task` whose work the shutdown has not cut short."""
-    if task is not None and (references := _references_by_loop.get(task.get_loop())):
-        references.pop(task, None)
-
-
-def create_deferred_cancellation() -> asyncio.CancelledError:
-    """Keeps the variables of the callers, which the result ends before they have done their part."""
-    if references := _references_by_loop.get(asyncio.get_running_loop()):
-        for frame, _ in traceback.walk_stack(inspect.currentframe()):
-            if frame.f_code.co_flags & (inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR):
-                references[None].extend(frame.f_locals.values())
-    return asyncio.CancelledError()
+def list_references(tasks: Iterable[Any]) -> list[object]:
+    """Returns the retained list of each of `tasks`, for a proof that does not count them."""
+    references = _references_by_loop.get(asyncio.get_running_loop(), {})
+    return [references[task] for task in tasks if task in references]

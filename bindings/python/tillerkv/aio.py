@@ -24,7 +24,6 @@ from ._interruption import ActiveRun, is_runner_closing, report_commit_failure
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
 from ._shutdown_observer import register_shutdown_observer
-from ._shutdown_references import create_deferred_cancellation, release_references
 
 __all__ = ["ChangeFeed", "Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
 
@@ -151,7 +150,6 @@ class _Call:
         if not is_runner_closing():
             return False
         self.has_deferred_cancellation = True
-        release_references(asyncio.current_task())
         return True
 
 
@@ -166,6 +164,7 @@ class _RunCall(_Call):
         "_has_cancelled_task",
         "_cancel_count",
         "_was_cancelled_before",
+        "_deferring_tasks",
     )
 
     def __init__(self, attempt: _native.Transaction) -> None:
@@ -173,9 +172,17 @@ class _RunCall(_Call):
         self._run_end: _native.Operation[None] | None = None
         self._task: asyncio.Task[Any] | None = None
         self._has_cancelled_task = self._was_cancelled_before = self.has_deferred_cancellation = False
+        self._deferring_tasks: list[Any] = []
 
     def defer_cancellation(self) -> bool:
-        return not self._has_cancelled_task and super().defer_cancellation()
+        if self._has_cancelled_task or not super().defer_cancellation():
+            return False
+        self._deferring_tasks.append(asyncio.current_task())
+        return True
+
+    def list_completed_tasks(self) -> list[Any]:
+        """Returns the tasks that a shutdown has cancelled in a read of this call, and that have ended normally."""
+        return [task for task in self._deferring_tasks if task.done() and not task.cancelled()]
 
     def get_run_end(self) -> "_native.Operation[None]":
         if self._run_end is None:
@@ -392,7 +399,7 @@ class Transaction(_Reader, _common.TransactionBase):
                 raise
             report_commit_failure(error)
         if call.has_deferred_cancellation:
-            raise create_deferred_cancellation()
+            raise asyncio.CancelledError()
         return version
 
     def _start_commits(
@@ -511,14 +518,14 @@ class _TransactionSource(_common.SourceBase):
                     next_attempt = await _wait_for(attempt.finish_attempt(False), call, self._is_cached)
                     if next_attempt is None:
                         if call.has_deferred_cancellation:
-                            raise create_deferred_cancellation()
+                            raise asyncio.CancelledError()
                         return result
                 attempt = next_attempt
         except BaseException as error:
             if attempt is not None:
                 attempt.abandon_run()
             if isinstance(error, Exception) and call is not None and call.has_deferred_cancellation:
-                run.interrupt_run(attempt, cancellation := create_deferred_cancellation())
+                run.interrupt_run(attempt, cancellation := asyncio.CancelledError())
                 run.report_failure(error, record is not None)
                 raise cancellation
             if not isinstance(error, (Exception, GeneratorExit)):
@@ -603,8 +610,11 @@ class _TransactionSource(_common.SourceBase):
         del transaction
         work = scope.close(lists_work=reference() is not None)
         _common.check_function_result(result)
+        # The function may have taken their end for success, as a TaskGroup does, because it was not cancelled too.
+        if call.has_deferred_cancellation and set(scope.interrupted_tasks).difference(call.list_completed_tasks()):
+            raise asyncio.CancelledError("the end of asyncio.run cancelled a task that the function of run had started")
         if reference() is not None and not await _pending_work.await_release(
-            reference, work, None, call.defer_cancellation
+            reference, work, None, call.defer_cancellation, call.list_completed_tasks
         ):
             _common.refuse_reachable_attempt(attempt, result)
         return cast(_T, result)
