@@ -16,6 +16,8 @@ A model acting as tester wrote this page (model-labelled). It ran the unchanged 
 
 - **a392e0be** fixes its own case: 0 of 6 programs commit half, and 6 of 6 with the earlier Python files. It keeps only frame variables, and only where the library raises the cancellation. The second find has the other paths, which predate it.
 - **64b3fc6d** leaves its test as strict. The assertion is unchanged, and the new step only ensures that the request has been sent. The test passed 150 of 150 times, and fails on a copy of the package that keeps the cancelled lease.
+- **64e2ee48** followed this test, and passes the programs of the first two finds. A narrower form of the first remained at that commit, in 10 of 10 programs and no control:
+  the function depends on a task that started before the attempt, through `asyncio.wait`, or on an unreferenced task that ends a queue in `finally`.
 
 ## What ran
 
