@@ -29,6 +29,13 @@ def wait_until(get_value: Callable[[], Value | None], description: str, timeout:
     return value
 
 
+def read_start_ticks(pid: int) -> int | None:
+    """Returns the start time of the process or thread with the ID `pid`, or None if there is none."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19])
+    return None
+
+
 @dataclasses.dataclass
 class Server:
     role: str
@@ -40,6 +47,11 @@ class Server:
     metrics_address: str | None
     # Set once this process has restarted the server.
     child: subprocess.Popen[bytes] | None = None
+    # Identifies the original process. A busy machine reuses its ID for another process or thread within seconds.
+    start_ticks: int | None = dataclasses.field(init=False)
+
+    def __post_init__(self) -> None:
+        self.start_ticks = read_start_ticks(self.pid)
 
     def get_option(self, name: str) -> str:
         return self.argv[self.argv.index(name) + 1]
@@ -53,16 +65,19 @@ class Server:
         return Server(self.role, address, -2, data_directory, argv, directory / f"{name}.log", self.metrics_address)
 
     def send_signal(self, number: signal.Signals) -> None:
+        owns_pid = self.child.returncode is None if self.child else self.is_running()
+        if not owns_pid:
+            raise ProcessLookupError(f"cannot send {number!r} to {self.address}: process {self.pid} has exited")
         os.kill(self.pid, number)
 
     def is_running(self) -> bool:
         if self.child:
             return self.child.poll() is None
-        return Path(f"/proc/{self.pid}").exists()
+        return self.start_ticks is not None and read_start_ticks(self.pid) == self.start_ticks
 
     def is_paused(self) -> bool:
         with contextlib.suppress(OSError):
-            return "(stopped)" in Path(f"/proc/{self.pid}/status").read_text()
+            return self.is_running() and "(stopped)" in Path(f"/proc/{self.pid}/status").read_text()
         return False
 
     def stop_process(self, number: signal.Signals = signal.SIGKILL) -> None:

@@ -20,8 +20,12 @@ NODE_COUNT = 3
 
 def wait_until_stopped(pid):
     """SIGSTOP is asynchronous: a thread can still serve a request after `kill` has returned."""
-    tasks = pathlib.Path(f"/proc/{pid}/task")
-    while any("(stopped)" not in (task / "status").read_text() for task in tasks.iterdir()):
+
+    def is_running(task):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            return "(stopped)" not in (task / "status").read_text()
+
+    while any(map(is_running, pathlib.Path(f"/proc/{pid}/task").iterdir())):
         time.sleep(0.001)
 
 

@@ -130,12 +130,15 @@ def test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology(
     leader_address = cluster.wait_until_healthy()["leader"]["address"]
     with record_connections(leader_address) as (address, requests):
         assert run_command(cluster, "drain", "table-0", "--cancel", "--addresses", address).returncode == 0
+    # The command's first request is for the status. It may have abandoned a connection after its preamble.
+    request = next(request for request in requests if len(request) > 8)
     with connect_socket(leader_address) as connection:
-        connection.sendall(requests[0][:8])
+        connection.sendall(request[:8])
         old_status = connection.recv(8)
-        connection.sendall(requests[0][8:])
+        connection.sendall(request[8:])
         while not is_status_complete(old_status):
-            old_status += connection.recv(65536)
+            assert (data := connection.recv(65536)), "the node closed the connection before it sent a status"
+            old_status += data
     if not has_commit_index:
         before_tag, tag, after_tag = old_status.rpartition(COMMIT_INDEX_TAG)
         assert tag
