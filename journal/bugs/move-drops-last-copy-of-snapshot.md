@@ -22,3 +22,7 @@ The loss came from the leader, which ended a move once the target held the reten
    (`SilentReplicaWithOpenSnapshotStaysUntilItIsDead`).
 2. A regression: an import waits for the moves of its shards, and so waited for the snapshot. The shards of an import are now exempt, so such a snapshot can lose those keys
    (`OpenSnapshotDoesNotHoldMoveOfImportedShard`). That the import also ignored its `--timeout` meanwhile was not traced.
+3. A later review cut the client off for 6 s. Table servers reported only the pins that were renewed within 3 s, so the move ended. They now also report the oldest other unexpired
+   pins, and those hold a move too (`LastReplicaWithSnapshotOfSilentClientStaysUntilItsPinExpires`, `UnrenewedPinTest`). Such a drain ends up to 60 s after the snapshot is closed.
+   `status` and `wait` still count only renewed pins as open snapshots. The pins in the log do not hold a move, because they do not expire in an idle cluster.
+   So the move still ends if every server that received the pin restarts while its client is silent.

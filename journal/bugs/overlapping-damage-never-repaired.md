@@ -46,3 +46,6 @@ three damaged blocks. A version that needs the history is not served this way ei
 | Keys with 3,000 distinct bytes exceeded the first limit of the parity, 8 KiB | Fixed: `DamageScannerTest.ScansUpToDamagedRowAmongLongestKeys` |
 | The repair of all three replicas ends an open snapshot for those keys | Open, not attempted: `DamageScannerTest.ExpectedFailureScansOldVersionAcrossOverlappingDamage`. Point reads and `read_changes` would have to skip a damaged history file by its recovered keys |
 | With two damaged blocks on each replica, each holds the last copy of some row, and none may erase the range | Open, not attempted: `OverlappingBlockTest.ExpectedFailureRepairsReplicasThatEachHoldLastCopyOfRow`. The repair would have to fetch the rows first, its own included, and replace the range in one write |
+
+A model later designed both fixes from the code, and built neither. Old versions need point reads in checkpoints, with the workarounds for RocksDB's defects that only the live database has; omitting the
+damaged table instead would drop its deletions and revive rows. Last copies need a write of fetched rows into a range that is being served. A mistake in either turns an error into a wrong answer.

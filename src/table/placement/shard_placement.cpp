@@ -83,15 +83,13 @@ class ShardMoves {
     for (const std::string& name : shard_.replicas()) {
       if (name != source) other_version = std::min(other_version, find_oldest_version(name));
     }
-    const auto is_last_copy = [&](const proto::PinReport& pin) {
-      return source_version <= pin.version() && pin.version() < other_version;
+    const auto is_last_copy = [&](Version version) { return source_version <= version && version < other_version; };
+    const auto has_such_pin = [&](const auto& entry) {
+      const auto& status = entry.second.status;
+      return status && (std::ranges::any_of(status->pins(), is_last_copy, &proto::PinReport::version) ||
+                        std::ranges::any_of(status->unrenewed_pin_versions(), is_last_copy));
     };
-    return source_version < other_version &&
-           std::ranges::any_of(
-               view_.servers,
-               [&](const auto& entry) {
-                 return entry.second.status && std::ranges::any_of(entry.second.status->pins(), is_last_copy);
-               });
+    return source_version < other_version && std::ranges::any_of(view_.servers, has_such_pin);
   }
 
   // Higher for a server that is more useful to keep.

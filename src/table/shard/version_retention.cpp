@@ -55,7 +55,10 @@ void VersionRetention::describe_pins(Instant now, proto::ShardStatus& status) co
   status.set_revoked_pin_count(revoked_count_);
   for (const auto& [version, pin] : pins_) {
     if (status.pins_size() == kMaxReportedPinCount) break;
-    if (!pin.is_open(now)) continue;
+    if (!pin.is_open(now)) {
+      if (status.unrenewed_pin_versions_size() < kMaxReportedPinCount) status.add_unrenewed_pin_versions(version);
+      continue;
+    }
     proto::PinReport& report = *status.add_pins();
     report.set_version(version);
     report.set_age_ms(to_milliseconds(std::max(Duration::zero(), now - pin.creation_time)));

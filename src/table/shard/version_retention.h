@@ -35,7 +35,7 @@ class VersionRetention {
   Error create_expiry_error(Version version) const;
   // Sets the GC watermark and the inputs of plan_gc_state.
   void describe_watermarks(proto::ShardStatus& status) const;
-  // Adds the open snapshots and the count of revoked ones.
+  // Adds the open snapshots, the other unexpired pins, and the count of revoked ones.
   void describe_pins(Instant now, proto::ShardStatus& status) const;
 
   void add_pins(absl::Span<const Version> versions, std::string_view node_address, Instant now);

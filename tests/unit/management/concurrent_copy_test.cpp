@@ -89,6 +89,18 @@ TEST_F(ConcurrentCopyTest, SilentReplicaWithOpenSnapshotStaysUntilItIsDead) {
   EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
 }
 
+TEST_F(ConcurrentCopyTest, LastReplicaWithSnapshotOfSilentClientStaysUntilItsPinExpires) {
+  ModelCluster model(4);
+  for (const char* name : {"t1", "t2", "t3"}) model.servers[name].oldest_version = 9;
+  model.servers["t2"].unrenewed_pin_version = 5;
+  ASSERT_TRUE(model.drain_server("t0"));
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Contains("t0"));
+  model.servers["t2"].unrenewed_pin_version.reset();
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
+}
+
 TEST_F(ConcurrentCopyTest, OpenSnapshotDoesNotHoldMoveOfImportedShard) {
   ModelCluster model(4);
   for (const char* name : {"t1", "t2", "t3"}) model.servers[name].oldest_version = 9;

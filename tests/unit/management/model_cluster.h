@@ -28,6 +28,7 @@ class ModelCluster {
     bool is_lagging = false;
     Version oldest_version = 1;
     std::optional<Version> pinned_version;
+    std::optional<Version> unrenewed_pin_version;
     std::uint64_t free_disk_bytes = kMebibyte << 30;  // Each server reports that its rows occupy 1 MiB.
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
@@ -193,6 +194,7 @@ class ModelCluster {
     status->set_witnessed_log_generation(topology.log_generation());
     status->set_disk_bytes(kMebibyte);
     if (server.pinned_version) status->add_pins()->set_version(*server.pinned_version);
+    if (server.unrenewed_pin_version) status->add_unrenewed_pin_versions(*server.unrenewed_pin_version);
     status->set_free_disk_bytes(server.free_disk_bytes);
     for (int index = 0; index < topology.shards_size(); ++index) {
       const bool is_replica = contains_name(topology.shards(index).replicas(), name);

@@ -91,6 +91,22 @@ TEST(UnpinnedVersionTest, SurvivesRebuildOfEveryReplica) {
   }
 }
 
+TEST(UnrenewedPinTest, IsReportedUntilItExpires) {
+  ShardOptions options = get_test_options();
+  options.pin_duration = 20s;
+  ShardCluster cluster({{"", "abc"}}, options);
+  const Version version = cluster.commit_rows(1, "first");
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+  const auto is_reported = [&](char name) {
+    const proto::ShardStatus& status = cluster.get_server(name).status;
+    return std::ranges::count(status.unrenewed_pin_versions(), version) == 1 && status.pins().empty();
+  };
+  cluster.run_commits(6s);
+  EXPECT_TRUE(std::ranges::any_of(std::string_view("abcde"), is_reported));
+  cluster.run_commits(20s);
+  EXPECT_TRUE(std::ranges::none_of(std::string_view("abcde"), is_reported));
+}
+
 TEST_F(PinTest, CopyHoldsVersionBetweenSnapshots) {
   const Version version = open_snapshot();
   open_snapshot();
