@@ -138,7 +138,9 @@ def test_cancellation_between_two_attempts_of_a_run_uses_no_attempt(db, shared_c
             assert consumer.cancelled()
 
     db.run(lambda tx: tx.enqueue(b"mail", b"1"))
-    asyncio.run(cancel_consumer())
+    # A first claim is provisional, so only the second cancellation could use the attempt.
+    for _ in range(2):
+        asyncio.run(cancel_consumer())
     drain_queue(db, shared_cluster, b"mail", log_message, max_attempts=1)
     assert read_values(db, b"log/") == [b"1"]
 
