@@ -119,7 +119,6 @@ for key, function in functions.items():
     assert [key for key, _ in db.snapshot().get_range(b"a", b"z")] == [b"joined", b"killed", b"unrelated"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="without collections, every object stays young")
 def test_commit_without_garbage_collection_visits_no_old_objects(db, shared_cluster):
     result = run_script(
         f"""

@@ -359,6 +359,37 @@ async def exit_during_child_task(db, form, start_child):
     asyncio.create_task(db.run(write))
     await has_started.wait()
 
+async def exit_during_wait(db, wait):
+    async def write(tx):
+        has_started.set()
+        await read_until_shutdown(tx)
+        await asyncio.sleep(0)
+        await wait(tx, earlier_task)
+        tx.set(b"gold", b"1")
+
+    has_started, earlier_task = asyncio.Event(), asyncio.create_task(asyncio.sleep(3600))
+    asyncio.create_task(db.run(write))
+    await has_started.wait()
+
+async def exit_during_producer(db):
+    async def produce_items(items):
+        try:
+            await asyncio.sleep(3600)
+        finally:
+            items.put_nowait(None)
+
+    async def write(tx):
+        asyncio.create_task(produce_items(items := asyncio.Queue()))
+        await asyncio.sleep(0)
+        has_started.set()
+        await read_until_shutdown(tx)
+        await items.get()
+        tx.set(b"gold", b"1")
+
+    has_started = asyncio.Event()
+    asyncio.create_task(db.run(write))
+    await has_started.wait()
+
 async def exit_during_work(db, form, start_work):
     async def write(tx):
         tx.set(b"gold", b"1")
@@ -516,6 +547,21 @@ def test_end_of_asyncio_run_commits_beside_harmless_task(db, shared_cluster, sta
 )
 def test_end_of_asyncio_run_commits_only_if_child_tasks_complete(db, shared_cluster, form, child, expected):
     statement = f"await exit_during_child_task(db, {form!r}, lambda tx: {child})"
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    assert (result.returncode, db.snapshot().get(b"gold")) == (0 if expected else 1, expected), result.stderr
+
+
+@pytest.mark.parametrize(
+    "statement, expected",
+    [
+        ("await exit_during_wait(db, lambda tx, task: asyncio.wait([task]))", None),
+        ("await exit_during_wait(db, lambda tx, task: asyncio.gather(task, return_exceptions=True))", None),
+        ("await exit_during_wait(db, lambda tx, task: asyncio.gather(tx.get(b'a'), tx.get(b'b')))", b"1"),
+        ("await exit_during_producer(db)", None),
+    ],
+    ids=["wait", "gather", "reads", "producer"],
+)
+def test_end_of_asyncio_run_commits_no_function_that_depends_on_a_task(db, shared_cluster, statement, expected):
     result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
     assert (result.returncode, db.snapshot().get(b"gold")) == (0 if expected else 1, expected), result.stderr
 

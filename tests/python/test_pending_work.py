@@ -640,7 +640,6 @@ def test_task_at_the_address_of_an_ended_task_has_its_own_scope(db, shared_clust
     assert db.snapshot().get(b"gold") is None
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a context does not list the work that has it")
 def test_commit_after_gather_visits_no_work_of_other_tasks(db, shared_cluster):
     async def count_visits():
         async with tillerkv.aio.connect(shared_cluster.addresses) as database:
@@ -659,3 +658,52 @@ def test_commit_after_gather_visits_no_work_of_other_tasks(db, shared_cluster):
         gc.enable()
     if visit_count >= future_count:
         pytest.fail(f"the commit made {visit_count} visits beside {future_count} unrelated futures")
+
+
+def test_commits_beside_cancelled_timers_visit_other_work_only_once(db, shared_cluster):
+    async def count_visits():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            transactions = [database.begin() for _ in range(20)]
+            timers = [asyncio.get_running_loop().call_later(3600, print)]
+            timers[0].cancel()
+            gc.collect()
+            other_futures = [asyncio.Future() for _ in range(1000)]
+            with unittest.mock.patch.object(_native, "list_instances", record_instances):
+                for tx in transactions:
+                    await tx.commit()
+            return len(other_futures)
+
+    def record_instances(*arguments, list_instances=_native.list_instances):
+        instance_counts.append(len(instances := list_instances(*arguments)))
+        return instances
+
+    instance_counts, thresholds = [], gc.get_threshold()
+    gc.set_threshold(1_000_000)
+    try:
+        future_count = asyncio.run(count_visits())
+    finally:
+        gc.set_threshold(*thresholds)
+    assert sum(instance_count >= future_count for instance_count in instance_counts) <= 2
+
+
+@pytest.mark.parametrize("holder", ["task", "timer", "closure", "block"])
+def test_refusal_for_a_live_holder_causes_no_visit_of_the_heap(db, shared_cluster, holder):
+    async def write_key(tx):
+        tx.add(b"debit", -1)
+        if holder == "closure":
+            transactions.append(tx)
+        elif holder == "timer":
+            asyncio.get_running_loop().call_later(3600, print, tx)
+        else:
+            asyncio.create_task(asyncio.sleep(3600, tx))
+
+    async def write_in_block(database):
+        async with database.begin() as tx:
+            await write_key(tx)
+
+    transactions = []
+    start_call = write_in_block if holder == "block" else lambda database: database.run(write_key)
+    with unittest.mock.patch.object(gc, "get_referrers", wraps=gc.get_referrers) as get_referrers:
+        with unittest.mock.patch.object(gc, "collect", wraps=gc.collect) as collect:
+            assert_is_refused(db, shared_cluster, start_call)
+    assert get_referrers.call_count == 0 and unittest.mock.call(2) not in collect.call_args_list

@@ -17,6 +17,7 @@ from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun
 from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
+from ._scheduled_greenlets import get_spawn_position
 from ._scheduler import wait_for
 
 _T = TypeVar("_T")
@@ -119,7 +120,11 @@ class Transaction(_Reader, _common.TransactionBase):
     As a context manager, it commits when the block ends without an exception and without a call of `commit`.
     """
 
-    __slots__ = ()
+    __slots__ = ("_spawn_position",)
+
+    def __init__(self, database: _native.Database, transaction: _native.Transaction) -> None:
+        super().__init__(database, transaction)
+        self._spawn_position = get_spawn_position()
 
     @_common.invalidate_on_error
     def commit(self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None) -> int:
@@ -129,7 +134,7 @@ class Transaction(_Reader, _common.TransactionBase):
         """
         if not self._was_commit_called:
             _pending_work.check_thread_timers(self)
-            _pending_work.check_scheduled_greenlets(self)
+            _pending_work.check_scheduled_greenlets(self, self._spawn_position)
         return wait_for(self._start_commit(client_id, sequence, timeout))
 
     def __enter__(self) -> Self:

@@ -23,20 +23,20 @@ _OPAQUE_TYPES = (
 )
 
 
-def find_reachable_ids(roots: list[Any], excluded_objects: Iterable[object] = ()) -> tuple[set[int], bool]:
-    """Does not search inside `excluded_objects`. The second result is False if a size limit has omitted objects."""
+def find_reachable_objects(roots: list[Any], excluded_objects: Iterable[object] = ()) -> tuple[dict[int, Any], bool]:
+    """Returns them by ID, and False if a size limit has omitted some. Does not search inside `excluded_objects`."""
     known_ids = {*map(id, roots), *map(id, excluded_objects)}
-    reached_ids, owners, is_complete = set[int](), roots, True
+    objects_by_id, owners, is_complete = dict[int, Any](), roots, True
     while owners:
         referents = {id(value): value for owner in owners for value in _list_referents(owner)}
-        reached_ids.update(referents)
-        if len(reached_ids) > _MAX_OBJECT_COUNT:
-            return reached_ids, False
+        objects_by_id.update(referents)
+        if len(objects_by_id) > _MAX_OBJECT_COUNT:
+            return objects_by_id, False
         values = [referents[value_id] for value_id in referents.keys() - known_ids]
         known_ids.update(referents)
         is_complete = is_complete and not any(map(_is_large, values))
         owners = [value for value in values if not issubclass(type(value), _OPAQUE_TYPES) and not _is_large(value)]
-    return reached_ids, is_complete
+    return objects_by_id, is_complete
 
 
 def _is_large(value: Any) -> bool:

@@ -24,19 +24,23 @@ from typing import Any
 from . import _native, _reachability
 from ._call_order import sleep_in_call
 from ._common import PENDING_WORK_REASON, TransactionBase
-from ._forward_search import find_reachable_ids
+from ._forward_search import find_reachable_objects
 from ._interruption import is_runner_closing
+from ._scheduled_greenlets import list_scheduled_greenlets
 from ._shutdown_references import list_references
 
 # These bound the time of each call.
 _MAX_OBJECT_COUNT = 100_000
 _MAX_SCOPE_COUNT = 64
+_MAX_YOUNG_WORK_COUNT = 128
 # Iterations of the event loop, in which a cancellation reaches nested tasks.
 _MAX_CLEANUP_ITERATIONS = 128
 # A reference through one of these counts even if other code shares the object.
 _CODE_TYPES = (CoroutineType, FunctionType, MethodType, functools.partial)
 # Every task and timer inherits a context, and a frame object is only the record of a traceback.
 _OPAQUE_TYPES = (contextvars.Context, FrameType, asyncio.Future, asyncio.AbstractEventLoop, ModuleType, type)
+# Two tasks that reach one of these can exchange results. A queue and an event each contain a deque.
+_MUTABLE_TYPES = (list, dict, set, bytearray, collections.deque, CellType, asyncio.Future)
 
 _current_scopes: contextvars.ContextVar[tuple["_Marker", ...]] = contextvars.ContextVar("tillerkv_scopes", default=())
 _open_scopes: "set[weakref.ref[_Marker]]" = set()
@@ -72,14 +76,16 @@ class _Marker:
 class WorkScope:
     """Identifies the work that a task starts between its creation or first use of a transaction, and `close`."""
 
-    __slots__ = ("_marker", "_task", "_has_interrupted_holder", "interrupted_tasks")
+    __slots__ = ("_marker", "_task", "_child_tasks", "_has_interrupted_holder", "interrupted_tasks")
 
     def __init__(self, transaction: TransactionBase) -> None:
         marker = _Marker(transaction, self)
         self._marker = weakref.ref(marker, _open_scopes.discard)
         self._task = _get_task_reference()
+        # Those that have used the transaction.
+        self._child_tasks: list[weakref.ref[Any]] = []
         self._has_interrupted_holder = False
-        # Those that the end of `asyncio.run` has cancelled, if they have a done callback or the scope refers to them.
+        # Those that the end of `asyncio.run` has cancelled, if the scope can observe their end.
         self.interrupted_tasks: list[Any] = []
         _open_scopes.add(self._marker)
         older_markers = _current_scopes.get()[-_MAX_SCOPE_COUNT:]
@@ -89,9 +95,13 @@ class WorkScope:
         """Returns the current task's scope for `transaction`, which starts now if the task has none."""
         if self._task is (task := _get_task_reference()):
             return self
-        for marker in _current_scopes.get():
-            if marker.scope._task is task and marker.transaction() is transaction:
-                return marker.scope
+        scopes = [marker.scope for marker in _current_scopes.get() if marker.transaction() is transaction]
+        for scope in scopes:
+            if scope._task is task:
+                return scope
+        if task is not None:
+            for scope in scopes:
+                scope._child_tasks.append(task)
         return WorkScope(transaction)
 
     def close(self, lists_work: bool) -> list[Any]:
@@ -137,14 +147,18 @@ class WorkScope:
         """Call this before a shutdown cancels `children`, the tasks of this scope."""
         work = [value for value in self._list_work() if _is_pending(value) and not _may_be_ready(value)]
         self._has_interrupted_holder = _is_held_by(transaction, itertools.filterfalse(is_cancelling, work))
-        owner = self._task and self._task()
+        owner = self._task() if self._task else None
         chains = [value for task in (owner, *children) for value in _reachability._list_await_chain(task)]
-        reachable_ids, is_complete = find_reachable_ids(chains, [transaction])
-        self.interrupted_tasks = [
-            task
-            for task in children
-            if getattr(task, "_callbacks", True) or id(task) in reachable_ids or not is_complete
-        ]
+        reachable_objects, is_complete = find_reachable_objects(chains, [transaction])
+        owner_objects = find_reachable_objects(_reachability._list_await_chain(owner), [transaction])[0]
+
+        def is_observed(task: Any) -> bool:
+            if not is_complete or getattr(task, "_callbacks", True) or id(task) in reachable_objects:
+                return True
+            task_objects = find_reachable_objects(_reachability._list_await_chain(task), [transaction])[0]
+            return any(type(task_objects[key]) in _MUTABLE_TYPES for key in task_objects.keys() & owner_objects.keys())
+
+        self.interrupted_tasks = list(filter(is_observed, children))
 
     def _remove_marker(self) -> bool:
         """Returns False after the first call, and in another task, for which the work may be waiting."""
@@ -157,9 +171,13 @@ class WorkScope:
         return True
 
     def _list_work(self) -> list[Any]:
+        for reference in self._child_tasks:
+            _remove_markers_if_ended(reference())
         if (marker := self._marker()) is None:
             return []
         all_work = _list_young_work()
+        if len(all_work) > _MAX_YOUNG_WORK_COUNT and gc.isenabled():
+            gc.collect(1)  # Assigns this work to its scopes, so that no later commit visits it again.
         entries = _unowned_work
         later_entries = entries[bisect.bisect(entries, marker.position, key=operator.itemgetter(0)) :]
         for references in marker.promoted_work, *map(operator.itemgetter(1), later_entries):
@@ -177,6 +195,16 @@ class WorkScope:
 
 def _is_open(marker: _Marker) -> bool:
     return marker.is_open and marker.transaction() is not None
+
+
+def _remove_markers_if_ended(task: Any) -> None:
+    """Otherwise the ended children of a `gather` would keep a marker alive, and so cause a search for their work."""
+    if task is None or not task.done() or task._exception is not None:
+        return
+    contexts = {id(context): context for context in _list_contexts(task)}
+    for context_id in contexts:
+        if _reachability.count_references(contexts, context_id) == 1:
+            contexts[context_id].run(_current_scopes.set, ())
 
 
 def interrupt_scopes(tasks: set[Any]) -> set[Any]:
@@ -291,14 +319,10 @@ def check_thread_timers(transaction: TransactionBase) -> None:
         transaction._transaction.invalidate(PENDING_WORK_REASON)
 
 
-def check_scheduled_greenlets(transaction: TransactionBase) -> None:
-    """Fails `transaction` if a greenlet that has yet to start holds it. Visits only the young generations."""
-    if gevent := sys.modules.get("gevent.greenlet"):
-        # One that is scheduled or running is true, and one that is suspended has a frame.
-        greenlets = [value for value in _native.list_instances((gevent.Greenlet,), 1) if value and not value.gr_frame]
-        greenlets = [value for value in greenlets if value is not sys.modules["greenlet"].getcurrent()]
-        if greenlets and _is_held_by(transaction, greenlets):
-            transaction._transaction.invalidate(PENDING_WORK_REASON)
+def check_scheduled_greenlets(transaction: TransactionBase, spawn_position: int) -> None:
+    """Fails `transaction` if a greenlet that was spawned after `spawn_position`, and has yet to start, holds it."""
+    if (greenlets := list_scheduled_greenlets(spawn_position)) and _is_held_by(transaction, greenlets):
+        transaction._transaction.invalidate(PENDING_WORK_REASON)
 
 
 def _is_waiting(timer: threading.Timer) -> bool:
@@ -339,11 +363,12 @@ async def await_release(
     task: "asyncio.Task[Any] | None",
     defer_cancellation: Callable[[], bool],
     list_completed_tasks: Callable[[], list[Any]] = list,
+    function: object = None,
 ) -> bool:
     """Does what `_reachability.await_release` does, for a transaction whose scope has returned `work`.
 
     `task` is the current task if its local variables do not count. `list_completed_tasks` returns the other tasks whose
-    work for this transaction a shutdown has not cut short.
+    work for this transaction a shutdown has not cut short. `function` is that of a `run`.
     """
     # The application has cancelled these itself, so a later shutdown takes no work from them.
     exempt_tasks = weakref.WeakSet(filter(is_cancelling, work))
@@ -354,11 +379,18 @@ async def await_release(
     def list_roots() -> list[object]:
         return _reachability._list_await_chain(task) + list_references({*exempt_tasks, *list_completed_tasks()})
 
+    work_references = list(map(_WorkReference, work))
+
+    def has_live_holder() -> bool:
+        live_work = filter(_is_pending, filter(None, (work_reference() for work_reference in work_references)))
+        roots = [function, *itertools.filterfalse(_may_be_ready, live_work)]
+        return id(reference()) in find_reachable_objects(roots, list_roots())[0]
+
     # `wait_for` leaves them in a reference cycle, which may have reached the oldest generation.
     frames = _list_failure_frames(work)
     with _watch_failures(reference, work):
         sleep = functools.partial(_sleep_in_check, defer_cancellation)
-        return await _reachability.await_release(reference, list_roots, frames, sleep)
+        return await _reachability.await_release(reference, list_roots, has_live_holder, frames, sleep)
 
 
 @contextlib.contextmanager

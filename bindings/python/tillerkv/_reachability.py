@@ -22,6 +22,8 @@ from ._inert_objects import FrameVariables, list_inert_objects
 
 # By generation: the iterations of the event loop before its collection. Cancelled tasks and generators end in them.
 _ITERATION_COUNTS = (4, 16, 128)
+# Before the last collection, only one of this many iterations tries a proof.
+_LATE_PROOF_INTERVAL = 16
 # Seconds. A thread releases the arguments of its function only after it has signalled its completion.
 _THREAD_DELAYS = (0.001, 0.004, 0.016, 0.064, 0.256)
 # These bound the time of a search. A proof that would exceed them fails.
@@ -38,7 +40,7 @@ _RootLister = Callable[[], list[object]]
 
 def wait_for_release(reference: weakref.ref[Any]) -> bool:
     """Returns False if the referent of `reference` stays reachable."""
-    for delay in _iterate_delays(reference, list, []):
+    for delay in _iterate_delays(reference, list, lambda: False, []):
         if delay is None:
             return False
         if delay:
@@ -49,14 +51,16 @@ def wait_for_release(reference: weakref.ref[Any]) -> bool:
 async def await_release(
     reference: weakref.ref[Any],
     list_roots: _RootLister,
+    has_live_holder: Callable[[], bool],
     frames: list[object],
     sleep: Callable[[float], Awaitable[None]],
 ) -> bool:
     """Like `wait_for_release`. The references of the results of `list_roots` do not count.
 
+    While `has_live_holder` returns True, no proof can hold, so the heap is not visited.
     `frames` are of ended calls, and save a search of the heap for them. This call empties the list.
     """
-    delays, results = _iterate_delays(reference, list_roots, frames), list[float | None]()
+    delays, results = _iterate_delays(reference, list_roots, has_live_holder, frames), list[float | None]()
     while True:
         # The garbage collector sees the variables of the current task only while it is suspended.
         asyncio.get_running_loop().call_soon(lambda: results.append(next(delays, -1)), context=contextvars.Context())
@@ -69,7 +73,7 @@ async def await_release(
 
 
 def _iterate_delays(
-    reference: weakref.ref[Any], list_roots: _RootLister, frames: list[object]
+    reference: weakref.ref[Any], list_roots: _RootLister, has_live_holder: Callable[[], bool], frames: list[object]
 ) -> Iterator[float | None]:
     """Tries the proofs in order of their cost until one holds. Yields the delay before the next, and finally None."""
     if _is_owned_by(reference, list_roots() + frames, _MAX_QUICK_OBJECT_COUNT):
@@ -78,14 +82,19 @@ def _iterate_delays(
         return
     frames.clear()
     for generation, iteration_count in enumerate(_ITERATION_COUNTS):
-        for delay in (0,) * iteration_count + (_THREAD_DELAYS if generation == 2 else _THREAD_DELAYS[:generation]):
+        delays = (0,) * iteration_count + (_THREAD_DELAYS if generation == 2 else _THREAD_DELAYS[:generation])
+        for index, delay in enumerate(delays):
             yield delay
+            if generation == 2 and not delay and index % _LATE_PROOF_INTERVAL and reference() is not None:
+                continue
             if _is_owned_by(reference, list_roots(), _MAX_QUICK_OBJECT_COUNT):
                 return
+        if generation == 2 and has_live_holder():
+            break
         if _is_inert(reference, list_roots, max(generation, 1), []):
             return
         _collect_garbage(generation)
-        if reference() is None or generation > 0 and _search_heap(reference, list_roots):
+        if reference() is None or generation > 0 and not has_live_holder() and _search_heap(reference, list_roots):
             return
     yield None
 

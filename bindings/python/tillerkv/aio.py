@@ -16,6 +16,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from typing import Any, Self, TypeVar, cast, overload
 
 from . import _common, _native, _ownership, _pending_work
+from ._awaited_tasks import watch_awaited_tasks
 from ._call_order import CallWait, CheckQueues, Turn
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
@@ -165,6 +166,7 @@ class _RunCall(_Call):
         "_cancel_count",
         "_was_cancelled_before",
         "_deferring_tasks",
+        "awaited_tasks",
     )
 
     def __init__(self, attempt: _native.Transaction) -> None:
@@ -173,12 +175,20 @@ class _RunCall(_Call):
         self._task: asyncio.Task[Any] | None = None
         self._has_cancelled_task = self._was_cancelled_before = self.has_deferred_cancellation = False
         self._deferring_tasks: list[Any] = []
+        # The cancelled tasks that the function has waited for since a deferred cancellation.
+        self.awaited_tasks: set[Any] = set()
 
     def defer_cancellation(self) -> bool:
         if self._has_cancelled_task or not super().defer_cancellation():
             return False
         self._deferring_tasks.append(asyncio.current_task())
+        for task in {self._task, asyncio.current_task()}:
+            self._watch_task(task)
         return True
+
+    def _watch_task(self, task: "asyncio.Task[Any] | None") -> None:
+        if self._task is not None:
+            watch_awaited_tasks(task, lambda: self._task is not None, self.awaited_tasks)
 
     def list_completed_tasks(self) -> list[Any]:
         """Returns the tasks that a shutdown has cancelled in a read of this call, and that have ended normally."""
@@ -195,6 +205,8 @@ class _RunCall(_Call):
         self._cancel_count = self._task.cancelling() if self._task else 0
         self._waiters = _get_waiters(loop)
         self._waiters.add_running_call(loop, self)
+        if self.has_deferred_cancellation:
+            self._watch_task(self._task)
 
     def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
         self._waiters.running_calls.discard(self)
@@ -611,10 +623,12 @@ class _TransactionSource(_common.SourceBase):
         work = scope.close(lists_work=reference() is not None)
         _common.check_function_result(result)
         # The function may have taken their end for success, as a TaskGroup does, because it was not cancelled too.
-        if call.has_deferred_cancellation and set(scope.interrupted_tasks).difference(call.list_completed_tasks()):
-            raise asyncio.CancelledError("the end of asyncio.run cancelled a task that the function of run had started")
+        if call.has_deferred_cancellation and {*scope.interrupted_tasks, *call.awaited_tasks}.difference(
+            call.list_completed_tasks()
+        ):
+            raise asyncio.CancelledError("the end of asyncio.run cancelled a task that the function of run depends on")
         if reference() is not None and not await _pending_work.await_release(
-            reference, work, None, call.defer_cancellation, call.list_completed_tasks
+            reference, work, None, call.defer_cancellation, call.list_completed_tasks, fn
         ):
             _common.refuse_reachable_attempt(attempt, result)
         return cast(_T, result)
