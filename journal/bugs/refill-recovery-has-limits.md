@@ -12,11 +12,14 @@
 **Fix.**
 
 1. The writes are replayed in parts of 32 MiB. Each part stores its log index in the store's metadata, in the same write, and a restart continues there. Any other change of the range removes
-   that index. So does each write of release 0.3.0, which ignores and drops it, so a rollback cannot cause a wrong replay.
+   that index. Release 0.3.0 drops it too, so parts need cluster version 4. Before that, up to 1 GiB is one write, and a larger replay starts after `tillerkv upgrade`.
 2. A replica copies such a shard only after its own recovery has failed. The log is kept until two replicas are durable.
 
-**Tests.** `SlowRefillTest`: `ReplaysWritesInPartsAcrossRestarts` and `ContinuesNoReplayAfterEarlierReleaseHasRun` use parts of 64 bytes. No test writes 1 GiB.
+**Tests.** `SlowRefillTest`: `ReplaysWritesInPartsAcrossRestarts` and `ContinuesNoReplayWithoutItsStoredIndex` use parts of 64 bytes. No test writes 1 GiB.
 `SurvivesLossOfFirstRecoveredDisk` fails without the second fix.
+
+**Found in the review** by a model acting as tester, on real processes (model-labelled). The first version wrote parts at any cluster version, so a rollback of all replicas during the replay
+left the shard unreadable for good (`WritesNoPartWhileRollbackIsPossible`).
 
 **Cost.** Each replica reads the log twice. Before a store's first scrub after the upgrade, an ordinary repair of a whole shard waits for one such read. Not measured.
 

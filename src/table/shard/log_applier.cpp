@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "table/shard/watch_notifier.h"
 
 namespace tillerkv {
@@ -339,11 +340,16 @@ bool LogApplier::is_refill_check_pending(const KeyRange& shard) const {
 void LogApplier::recover_refills() {
   if (!follower_ || gap_base_ || !writer_->get_position().needs_scrub) return refill_recovery_.reset();
   if (rebuild_index_ == 0 || writer_->get_position().point.index < rebuild_index_) return;
+  const ClusterVersion cluster_version = get_cluster_version(*writer_->get_layout().topology);
+  if (std::exchange(refill_cluster_version_, cluster_version) != cluster_version) {
+    refill_recovery_.reset();
+    next_refill_key_.clear();
+  }
   if (!refill_recovery_) {
     std::optional<KeyRange> range = RefillRecovery::find_candidate(*writer_, next_refill_key_);
     if (!range) return;
-    refill_recovery_ = std::make_shared<RefillRecovery>(loop_, directory_, scrub_worker_, *writer_, std::move(*range),
-                                                        options_.refill_write_bytes);
+    refill_recovery_ =
+        std::make_shared<RefillRecovery>(loop_, directory_, scrub_worker_, *writer_, std::move(*range), options_);
   }
   const Result<bool> has_ended = refill_recovery_->advance_recovery();
   if (!has_ended) return record_error(has_ended.error());

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/release.h"
 #include "runtime/host.h"
 #include "table/client/log_follower.h"
 #include "table/shard/repair/damage_repairer.h"
@@ -91,7 +92,8 @@ class LogApplier {
   std::optional<proto::LogBase> gap_base_;     // While it is set, only saved records are applied.
   std::unique_ptr<RecordSaver> record_saver_;  // Null unless the server may return to erased rows.
   std::shared_ptr<RefillRecovery> refill_recovery_;
-  std::string next_refill_key_;  // The shards below it were examined since the store was opened.
+  std::string next_refill_key_;                // The shards below it were examined since the store was opened.
+  ClusterVersion refill_cluster_version_ = 0;  // At which they were examined.
   bool should_erase_ = false;
   bool has_open_failed_ = false;
   Duration reopen_delay_{};

@@ -27,6 +27,8 @@ struct ShardOptions {
   std::size_t min_copy_file_bytes = std::size_t{512} << 10;
   // The recovery of a refill writes the replayed mutations once they reach this size.
   std::size_t refill_write_bytes = std::size_t{32} << 20;
+  // Before cluster version 4 they must be one write, of less than this size.
+  std::size_t max_single_refill_write_bytes = std::size_t{1} << 30;
   // A background scrub is spread over this time, and then repeated. 0 disables it.
   Duration scrub_interval = 24h;
 };

@@ -430,6 +430,7 @@ class SlowRefillTest : public MissingRefillTest {
   static ShardOptions get_slow_options() {
     ShardOptions options = get_test_options();
     options.refill_write_bytes = 64;
+    options.max_single_refill_write_bytes = 512;
     options.copy_rows_per_second = 100;
     return options;
   }
@@ -471,8 +472,22 @@ TEST_F(SlowRefillTest, ReplaysWritesInPartsAcrossRestarts) {
   EXPECT_EQ(cluster.scan_server('a'), kRowCount - 19);
 }
 
-// That release drops the progress of the replay, and may have changed the rows.
-TEST_F(SlowRefillTest, ContinuesNoReplayAfterEarlierReleaseHasRun) {
+TEST_F(SlowRefillTest, WritesNoPartWhileRollbackIsPossible) {
+  const auto set_cluster_version = [this](ClusterVersion version) {
+    cluster.cluster_version = version;
+    cluster.change_shards({{"", "abc"}, {"k500", "abc"}, {"m", "abc"}});
+    cluster.run_commits(2s);
+  };
+  set_cluster_version(kMinClusterVersion);
+  upgrade_replicas(kRowCount - 500);
+  for (const char name : {'a', 'b', 'c'}) EXPECT_EQ(find_stored_value(name, "k600"), value_) << name;
+  EXPECT_FALSE(cluster.read_routed(request_keys({"m1"})).has_error());
+  set_cluster_version(kClusterVersion4);
+  cluster.run_commits(10s);
+  expect_intact_replicas(kRowCount - 19);
+}
+
+TEST_F(SlowRefillTest, ContinuesNoReplayWithoutItsStoredIndex) {
   ASSERT_NO_FATAL_FAILURE(interrupt_replay());
   std::string& metadata = cluster.get_server('a').disk.metadata;
   ShardPosition position = decode_position(metadata).value();

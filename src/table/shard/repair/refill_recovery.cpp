@@ -1,6 +1,7 @@
 #include "table/shard/repair/refill_recovery.h"
 
 #include "common/logging.h"
+#include "protocol/cluster_version.h"
 #include "table/shard/repair/row_page.h"
 
 namespace tillerkv {
@@ -33,13 +34,14 @@ std::optional<KeyRange> RefillRecovery::find_candidate(const ShardWriter& writer
 }
 
 RefillRecovery::RefillRecovery(EventLoop& loop, const ReplicaDiscovery& directory, StoreWorker& worker,
-                               ShardWriter& writer, KeyRange range, std::size_t write_bytes)
+                               ShardWriter& writer, KeyRange range, const ShardOptions& options)
     : loop_(loop),
       directory_(directory),
       worker_(worker),
       writer_(writer),
       range_(std::move(range)),
-      write_bytes_(write_bytes) {
+      can_write_parts_(get_cluster_version(*writer.get_layout().topology) >= kClusterVersion4),
+      write_bytes_(can_write_parts_ ? options.refill_write_bytes : options.max_single_refill_write_bytes) {
   follow_log(/*last_index=*/0);
 }
 
@@ -116,6 +118,11 @@ Result<bool> RefillRecovery::advance_replay() {
   if (!published_totals_ || writer_.get_position().refill_replay != replay_) return true;
   if (consumed_index_ < writer_.get_position().point.index) {
     if (later_mutations_.size() < write_bytes_) return false;
+    if (!can_write_parts_) {
+      LOG_WARNING("the writes to the missing range {} exceed {} bytes; they are replayed after `tillerkv upgrade`",
+                  quote_range(range_), write_bytes_);
+      return true;
+    }
     const RefillReplay replay{range_, consumed_index_};
     RETURN_IF_ERROR(writer_.write_replayed_rows(replay, std::exchange(later_mutations_, {})));
     replay_ = replay;

@@ -5,6 +5,7 @@
 #include "protocol/import_jobs.h"
 #include "table/client/log_follower.h"
 #include "table/shard/repair/store_worker.h"
+#include "table/shard/shard_options.h"
 #include "table/shard/shard_writer.h"
 
 namespace tillerkv {
@@ -20,11 +21,11 @@ class RefillRecovery : public std::enable_shared_from_this<RefillRecovery> {
   static std::optional<KeyRange> find_candidate(const ShardWriter& writer, std::string_view begin);
 
   RefillRecovery(EventLoop& loop, const ReplicaDiscovery& directory, StoreWorker& worker, ShardWriter& writer,
-                 KeyRange range, std::size_t write_bytes);
+                 KeyRange range, const ShardOptions& options);
 
   const KeyRange& get_range() const { return range_; }
   // Call it periodically while the writer accepts writes. Returns true once the range is available, or is known not to
-  // be recoverable. Returns the errors of the writer.
+  // be recoverable at this cluster version. Returns the errors of the writer.
   Result<bool> advance_recovery();
 
  private:
@@ -44,6 +45,8 @@ class RefillRecovery : public std::enable_shared_from_this<RefillRecovery> {
   StoreWorker& worker_;
   ShardWriter& writer_;
   const KeyRange range_;
+  // Release 0.3.0 drops ShardPosition::refill_replay, so a rollback would make a partial replay unverifiable.
+  const bool can_write_parts_;
   const std::size_t write_bytes_;
   const std::uint64_t start_index_ = writer_.get_position().point.index;
   std::unique_ptr<LogFollower> follower_;
