@@ -122,6 +122,10 @@ void ClientCore::close() {
   for (Task& task : tasks) task();
 }
 
+void ClientCore::finish_after_close(std::shared_ptr<AcceptedCall> call) {
+  if (!is_lost_by_fork()) run_after_close([call = std::move(call)] { call->finish_call({}, ErrorCode::closed); });
+}
+
 void ClientCore::run_after_close(Task task) {
   std::unique_lock lock(post_mutex_);
   if (!has_ended_operations_) return after_close_tasks_.push_back(std::move(task));

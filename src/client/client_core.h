@@ -118,6 +118,8 @@ class ClientCore {
     if (is_lost_by_fork()) return promise.set_result(std::unexpected(get_closed_error()));
     run_after_close([promise, get_result = std::move(get_result)] { promise.set_result(get_result()); });
   }
+  // Requires that the client is closing. Finishes `call` as not committed, unless the close gives it another outcome.
+  void finish_after_close(std::shared_ptr<AcceptedCall> call);
 
   // Callable only on the loop.
 

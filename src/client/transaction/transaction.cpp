@@ -289,10 +289,13 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
 void Transaction::abandon_run() const {
   TransactionState& state = get_state();
   if (!state.is_run_attempt()) return;
-  state.get_core().post_operation([attempt = state.shared_from_this()] {
+  const bool is_posted = state.get_core().post_operation([attempt = state.shared_from_this()] {
     attempt->get_call() ? client::SessionPipeline::abandon_run(attempt->get_call())
                         : client::RunStep::abandon_run(*attempt->get_run_call());
   });
+  // The close itself ends the calls of a cached session.
+  const std::shared_ptr<client::RunCall>& call = state.get_run_call();
+  if (!is_posted && call) state.get_core().finish_after_close({call, &call->acceptance});
 }
 
 }  // namespace tillerkv

@@ -63,6 +63,24 @@ TEST_P(CommitAfterCloseTest, FirstCommitIsRefused) {
   EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::closed, false));
 }
 
+TEST_P(CommitAfterCloseTest, RecordOfAbandonedOrReleasedRunIsNotCommitted) {
+  const std::optional<Session> session = GetParam() == Source::database  ? std::optional<Session>()
+                                         : GetParam() == Source::session ? open_session()
+                                                                         : open_cached_session();
+  const Transaction abandoned = session ? session->begin_run() : database.begin_run();
+  std::optional<Transaction> released = session ? session->begin_run() : database.begin_run();
+  const RunRecord abandoned_record;
+  const RunRecord released_record;
+  ASSERT_TRUE(abandoned_record.attach_run(abandoned));
+  ASSERT_TRUE(released_record.attach_run(*released));
+  scheduler.run_for(10ms);
+  database.close();
+  abandoned.abandon_run();
+  released.reset();
+  EXPECT_EQ(abandoned_record.get_outcome().is_committed, false);
+  EXPECT_EQ(released_record.get_outcome().is_committed, false);
+}
+
 using RunAfterCloseTest = ClientFixture;
 
 TEST_F(RunAfterCloseTest, RunEndHasResultOfCall) {
