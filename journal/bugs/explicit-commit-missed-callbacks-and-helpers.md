@@ -19,7 +19,10 @@ The callbacks were found by a model acting as tester, and the helper task by one
 | Follow a shared object's attribute only if the task's code names it | 1 of 43: `test_task_that_shares_an_actor_may_write_to_its_next_transaction` |
 
 That last program proves that no rule exists. It has the same task, with the same code, as the mistake. It differs only after `commit()` has returned, when it stores its next transaction in the actor.
-The commit must be decided before then, so it either refuses the correct program or stores half of the transfer. The other open cases have such a counterpart too:
+The commit must be decided before then, so it either refuses the correct program or stores half of the transfer. 0.2.0 and 0.3.0 accept that program (both were run).
+Waiting for the task is no third choice, because in the correct program it may wait for the next transaction. Reading the caller's code is none either, because whether it stores that transaction can depend on the commit's result.
+
+The other open cases have such a counterpart too:
 
 | The work | The correct program with the same state at the commit |
 | --- | --- |

@@ -17,3 +17,6 @@ Two consecutive claims that both end before the handler still use one attempt (`
 Take the last commit that a consumer makes before it calls a handler. A consumer that dies just after that commit, and a handler that ends the process at its first
 instruction, leave the same rows. A further commit before the handler only moves that point. So a rule that ever removes a message which crashes its consumers also removes a healthy one
 after some number of such deaths. That number was one for each attempt, and is now two in a row.
+
+A marker that `take_message` commits was designed, but not built. It would pass the test, whose consumers never call that function, while two deaths just after the marker would still use the attempt.
+It would also add a commit to each repetition, and a row that a consumer of 0.3.0 never removes. A marker that follows the handler's start is lost with a handler that crashes at once, so that message would crash its consumers forever.

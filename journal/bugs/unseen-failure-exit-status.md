@@ -17,3 +17,13 @@ The C# fix reads private fields of `Task`, and reports nothing more on a runtime
 An `async` method that awaits a failed call is still missed (`KeepTaskThatAwaitsAnEndedCall`, expected to fail). Its task is created after the library's last call, and .NET has no
 way to list tasks. So the library cannot tell that program from one that has read the task's `Exception`. Reporting "pending" to the `await` would reveal the task, but the optimizer makes that query
 identical to `IsCompleted` and `IsFaulted`. A failed call would then look unfinished, and not faulted, to a program that asks.
+
+By reading, the library has these signals, and none separates the mistake from a correct program:
+
+| Signal | The correct program with the same signal |
+| --- | --- |
+| The calls of `GetStatus` and `GetResult`, and their stacks | Catches the exception in the same method |
+| The exception is still reachable at the exit, and was never thrown again | Catches it, and keeps it in a list |
+| `UnobservedTaskException` | None, but .NET raises it only for an unreachable task, which is already reported |
+
+Storing an exception in a task calls no virtual member of the exception. A search from the application's static fields would run its type initializers during the exit, and would miss a task in a local variable.
