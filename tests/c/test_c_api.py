@@ -33,3 +33,14 @@ def test_every_language_has_each_error_code():
         assert f"C.TILLERKV_{name.upper()}\n" in (ROOT / "bindings/go/errors.go").read_text()
         enumerator = f"{name.title().replace('_', '')} = {number},"
         assert enumerator in (ROOT / "bindings/dotnet/TillerKvException.cs").read_text()
+
+
+def test_program_may_have_a_schema_with_the_name_of_an_internal_one(tmp_path):
+    (tmp_path / "common.proto").write_text('syntax = "proto3"; package game; message Item { string name = 1; }')
+    (tmp_path / "main.cpp").write_text(
+        "#include <tillerkv/tillerkv_c.h>\nint main() { return !tillerkv_create_record(); }"
+    )
+    options = ["-I", ROOT / "include", "-L", LIBRARY_DIRECTORY, f"-Wl,-rpath,{LIBRARY_DIRECTORY}"]
+    subprocess.run(["protoc", "--cpp_out=.", "common.proto"], cwd=tmp_path, check=True)
+    subprocess.run(["g++", "main.cpp", "common.pb.cc", *options, "-ltillerkv", "-lprotobuf"], cwd=tmp_path, check=True)
+    subprocess.run([tmp_path / "a.out"], check=True, timeout=TIMEOUT_SECONDS)
