@@ -1,4 +1,4 @@
-# A forced restore cannot be repeated after its gap has closed (open)
+# A forced restore could not be repeated after its gap had closed
 
 **Found by** a model acting as tester (model-labelled), by inspection, and then reproduced on real processes.
 
@@ -7,6 +7,10 @@ Each repetition fails with "the cluster is not empty", and the cluster keeps ref
 
 **Cause.** The fingerprint of such a restore covers the archive's partitions, which the copy changes. The repetition therefore does not recognize the published job, and finds rows in the cluster.
 
-**Why it is open.** No fix was attempted. Running only the last step would report no lost range, although the cluster lacks it. Replacing the rows needs a fence against the first command's last step, which would let clients commit meanwhile.
+**Fix.** If the incomplete restore has a published job with another fingerprint, the repetition imports its own rows in place of those. Running only the last step would report no lost range, although the cluster lacks it.
+The leader already fences the replacement: it reserves and publishes the whole key space only while the restore is incomplete, and the reservation rejects all commits.
 
-**Tests.** `test_forced_restore_is_repeated_after_its_gap_has_closed` is an expected failure. `test_forced_restore_is_repeated_after_its_publication` is its control.
+**Tests.** `test_forced_restore_is_repeated_after_its_gap_has_closed`. `test_forced_restore_is_repeated_after_its_publication` is its control.
+
+**Cost.** Such a repetition sends all rows again, and needs disk space for a second copy. If the first command is still alive and completes the restore meanwhile, the repetition aborts its job and fails.
+If it is killed before that, `restore --abort` must free the key space.

@@ -8,6 +8,7 @@
 #include "archive/history.h"
 #include "archive/manifest.h"
 #include "backup/system_rows.h"
+#include "common/bytes.h"
 #include "protocol/restore_state.h"
 
 namespace tillerkv {
@@ -74,6 +75,47 @@ Result<void> check_lost_ranges(const ArchiveReader& archive, Version version, co
   return check_range("", ". To restore this version without the lost rows, add --force");
 }
 
+// Parts and sorted runs are selected by the indexes of partitions. Those of one version of an archive change when its
+// writer copies rows again, also outside a gap.
+std::uint64_t compute_fingerprint(const ArchiveSummary& summary, std::span<const ArchivePartition> partitions) {
+  if (!summary.is_continuous) return summary.backup_id;
+  std::string input;
+  for (const ArchivePartition& partition : partitions) {
+    append_string(input, partition.range.end);
+    append_varint(input, partition.is_lost);
+  }
+  return XXH3_64bits_withSeed(input.data(), input.size(), summary.backup_id);
+}
+
+// Returns the newest job of the restore. Fails if `plan` is one of several parts, and that job is active with other
+// partitions, since the parts would then omit rows.
+Result<proto::ImportJob> query_restore_job(const client::RawClient& client, const ImportPlan& plan) {
+  const Result<proto::ImportReply> imports = query_imports(client, plan.job_name).wait();
+  RETURN_IF_ERROR(imports);
+  const proto::ImportJob& job = imports->job();
+  for (const proto::ImportPart& part : job.parts()) {
+    if (plan.part_count == 1 || !is_job_active(job) || part.fingerprint() == plan.fingerprint) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "part {} has begun with other row files of the archive, or with another release; run "
+                      "`restore --abort`, and then every part again",
+                      part.index());
+  }
+  return job;
+}
+
+// Adapts `plan` to the `job` of an earlier command of the incomplete restore.
+void continue_restore_job(const proto::ImportJob& job, ImportPlan& plan) {
+  if (job.state() != proto::ImportJob::PUBLISHED) {
+    plan.replaces_rows = job.replaces_rows();
+  } else if (job.part_count() > 1) {
+    // Its version is outside every gap, so any partitions yield the same rows.
+    plan.fingerprint = job.parts(0).fingerprint();
+  } else {
+    // It may lack a range that the archive has now. The leader refuses the replacement once the restore is complete.
+    plan.replaces_rows = job.parts(0).fingerprint() != plan.fingerprint;
+  }
+}
+
 Result<RestoreResult> restore_version(const Database& database, const ArchiveReader& archive, Version backup_version,
                                       const ClusterRestoreOptions& restore, const TransferOptions& options) {
   const ArchiveSummary summary = archive.get_summary();
@@ -81,18 +123,12 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
   RETURN_IF_ERROR(check_lost_ranges(archive, backup_version, restore));
   Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(get_whole_key_space(), backup_version);
   RETURN_IF_ERROR(partitions);
-  std::uint64_t fingerprint = backup_id;
-  if (std::ranges::none_of(summary.intervals, [&](const RestorableInterval& interval) {
+  // The partitions of such a version can differ between two processes.
+  if (restore.part.count > 1 && std::ranges::none_of(summary.intervals, [&](const RestorableInterval& interval) {
         return interval.min_version <= backup_version && backup_version <= interval.max_version;
       })) {
-    // The partitions of such a version can differ between two processes.
-    if (restore.part.count > 1) {
-      return make_error(ErrorCode::invalid_argument,
-                        "version {} is inside a gap of the archive, so --part cannot restore it", backup_version);
-    }
-    for (const ArchivePartition& partition : *partitions) {
-      fingerprint = XXH3_64bits_withSeed(partition.range.end.data(), partition.range.end.size(), fingerprint);
-    }
+    return make_error(ErrorCode::invalid_argument,
+                      "version {} is inside a gap of the archive, so --part cannot restore it", backup_version);
   }
   const RangeReader read_range = create_range_reader(archive, backup_version);
   SessionEndTracker sessions;
@@ -110,15 +146,25 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
                                              !restore.version && !restore.is_standby, options.request_timeout);
   RETURN_IF_ERROR(state);
   const auto load_rows = [&] -> Result<Version> {
-    Result<Version> version = import_rows(
-        database, {.job_name = derive_job_name("restore", get_whole_key_space()), .fingerprint = fingerprint},
-        convert_system_rows(read_range, state->skipped_count), *layout, options);
+    const client::RawClient client(database, options.request_timeout);
+    ImportPlan plan{.job_name = derive_job_name("restore", get_whole_key_space()),
+                    .part_count = restore.part.count,
+                    .fingerprint = compute_fingerprint(summary, *partitions)};
+    const Result<proto::ImportJob> job = query_restore_job(client, plan);
+    RETURN_IF_ERROR(job);
+    continue_restore_job(*job, plan);
+    // Of two parts that begin concurrently, the later one finds the other here.
+    const auto check_other_parts = [&] -> Result<void> {
+      RETURN_IF_ERROR(query_restore_job(client, plan));
+      return {};
+    };
+    Result<Version> version = import_rows(database, plan, convert_system_rows(read_range, state->skipped_count),
+                                          *layout, options, check_other_parts);
     if (!version || *version == 0) return version;
     proto::CommitRequest request = create_restore_request(Restore::FINISH, backup_id, backup_version);
     request.mutable_admin()->mutable_restore()->set_session_sequence_floor(sessions.draw_sequence_floor());
     request.mutable_admin()->mutable_restore()->set_is_standby(restore.is_standby);
-    Result<proto::CommitReply> reply =
-        client::RawClient(database, options.request_timeout).send_commit(std::move(request)).wait();
+    Result<proto::CommitReply> reply = client.send_commit(std::move(request)).wait();
     RETURN_IF_ERROR(reply);
     return reply->known_point().version();
   };

@@ -3,7 +3,6 @@
 import re
 import subprocess
 
-import pytest
 from archive_support import start_archiver
 from node_proxy import start_node_proxy
 from process_support import BINARY
@@ -41,8 +40,5 @@ def test_forced_restore_is_repeated_after_its_publication(start_cluster, tmp_pat
     repeat_forced_restore(start_cluster, tmp_path, is_gap_closed=False)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ChildProcessError, reason="the repetition has other input than the published job"
-)
 def test_forced_restore_is_repeated_after_its_gap_has_closed(start_cluster, tmp_path):
     repeat_forced_restore(start_cluster, tmp_path, is_gap_closed=True)
