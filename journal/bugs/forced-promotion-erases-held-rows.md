@@ -10,6 +10,14 @@
 
 **Test.** `test_forced_promotion_keeps_rows_that_an_uncopied_prefix_restore_replaces`.
 
-**Cost and limits.** A crossing takes one more commit and one read for each import. The commits after such a prefix restore or refill are given up again, and only a full restore with `--force` has them:
-`test_forced_promotion_keeps_commits_after_uncopied_prefix_restore` is an expected failure. Clearing the range was the failed attempt. Keeping the old rows and replaying the later writes over them was not tried:
-after a prefix restore it would serve a state that never existed.
+That gave up the commits after an uncopied refill too. A refill without missing versions recreates exactly the rows that the standby holds, so it now has its own job name, which the log carries as the annotation.
+The follower replays past it and keeps its rows: `test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill`.
+
+**Cost and limits.** A crossing takes one more commit and one read for each import. `restore --lost-shards --abort` of 0.3.0 does not know the new job name, and a refill that 0.3.0 began is started again instead of resumed.
+
+The commits after an uncopied prefix restore, or a refill that needed `--force` or ran with 0.3.0, are given up, and only a full restore with `--force` has them: `test_forced_promotion_keeps_commits_after_uncopied_prefix_restore` is an expected failure.
+
+**Why no promotion can keep them correctly.** The archive has neither the restored rows nor their source, which may be any backup. Take two histories that restore `p/` from different backups, one with the item `p/sword` and one without,
+and then commit the same writes. Their archives and standbys are equal, so the promoted clusters are equal, and one of the two has gained or lost the sword. The last state that is right for both precedes the restore.
+Only the choice of the wrong state remains. Clearing the range was tried, and is this page's bug. Keeping the old rows would pass both tests, but serves each item that the restore had removed beside its later owner's copy.
+Stopping destroys nothing, since the later commits stay in the archive.

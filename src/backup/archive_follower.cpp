@@ -5,6 +5,7 @@
 
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
+#include "backup/lost_shard_restore.h"
 #include "backup/skipped_ranges.h"
 #include "backup/system_rows.h"
 #include "client/error_classes.h"
@@ -152,10 +153,13 @@ class Follower {
   }
 
   // Replays the log alone, and leaves the range of each import empty. It stops before an import that replaces rows,
-  // since the standby cluster may hold the only usable copy of those.
+  // since the standby cluster may hold the only usable copy of those, unless they equal the imported ones.
   Result<void> cross_gap(Version log_end) {
     options_.report_progress(fmt::format("a forced promotion crosses the gap after version {}", cursor_.version()));
     const auto skip_import = [this](const ArchivedCommit& commit) -> Result<void> {
+      if (commit.annotation == get_lost_shard_job_name(/*is_exact=*/true)) {
+        return add_commit({.version = commit.version, .commit_time_ms = commit.commit_time_ms, .ends_batch = true});
+      }
       const KeyRange range = get_imported_range(commit);
       cursor_.set_version(commit.version - 1);
       const Result<bool> replaces_rows = has_rows(range);

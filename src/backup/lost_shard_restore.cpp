@@ -132,8 +132,11 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
                              const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
   const KeyRange& range = plan.restored.range;
+  const bool is_exact = plan.restored.missing_versions.empty();
+  RETURN_IF_ERROR(
+      abort_outdated_job(database, {.job_name = get_lost_shard_job_name(!is_exact)}, options.request_timeout));
   const ImportPlan import{
-      .job_name = get_lost_shard_job_name(), .replaces_rows = true, .fingerprint = compute_fingerprint(plan)};
+      .job_name = get_lost_shard_job_name(is_exact), .replaces_rows = true, .fingerprint = compute_fingerprint(plan)};
   // Another command may have refilled the range, and clients may have written to it since.
   const auto check_range_is_lost = [&] -> Result<void> {
     Result<std::vector<KeyRange>> readable_ranges = list_readable_ranges(client, range).wait();
@@ -147,7 +150,17 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
 
 }  // namespace
 
-std::string get_lost_shard_job_name() { return derive_job_name("lost-shards", {}); }
+std::string get_lost_shard_job_name(bool is_exact) {
+  return derive_job_name(is_exact ? "lost-shards-exact" : "lost-shards", {});
+}
+
+Result<std::string> find_lost_shard_job_name(const client::RawClient& client) {
+  const Result<proto::ImportReply> exact = query_imports(client, get_lost_shard_job_name(/*is_exact=*/true)).wait();
+  RETURN_IF_ERROR(exact);
+  const Result<proto::ImportReply> other = query_imports(client, get_lost_shard_job_name(/*is_exact=*/false)).wait();
+  RETURN_IF_ERROR(other);
+  return get_lost_shard_job_name(exact->job().id() > other->job().id());
+}
 
 Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const ArchiveReader& archive,
                                                        bool allows_gaps, const TransferOptions& options) {

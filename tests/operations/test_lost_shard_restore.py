@@ -2,12 +2,13 @@
 
 import random
 import re
+import resource
 import signal
 import subprocess
 
 import pytest
 import tillerkv
-from archive_support import start_archiver, wait_for_version
+from archive_support import read_lines, start_archiver, wait_for_version
 from local_cluster import wait_until
 from lost_shard_support import find_user_shard, kill_shard_replicas, kill_user_shard
 from node_proxy import start_node_proxy
@@ -15,7 +16,7 @@ from process_support import BINARY
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success, write_rows
 from test_import import generate_rows, write_file
-from test_standby_cluster import start_follower, wait_until_replayed
+from test_standby_cluster import run_until_report, start_follower, wait_for_follower_report, wait_until_replayed
 from test_zones import FAST_MOVES, run_successfully
 
 
@@ -47,6 +48,27 @@ def test_user_and_system_rows_return_from_archive_and_live_log(start_cluster, tm
     assert (restored["begin"], restored["end"], restored["missing_versions"]) == ("", r"\xff\xff", [])
     workload.check_cluster(cluster, restored["version"])
     require_success(cluster, "set", "m/later", "value")
+
+
+def test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill(start_cluster, tmp_path):
+    source, standby, archive = start_cluster("--tables", 6), start_cluster(), tmp_path / "archive"
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, generate_rows(b"p/", 12, 500_000))
+    with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
+        # The limit lets the writer store the log, and no file of the refilled rows.
+        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
+        lose_shard(source)
+        with run_until_report(source, "waiting until they are archived", "restore", archive, "--lost-shards"):
+            pass
+        version = require_success(source, "set", "p/later", "value")["version"]
+        wait_until(
+            lambda: any(line["version"] == version for line in read_lines("history", archive, "--prefix", "p/later")),
+            "the archiving of the commit",
+        )
+        archiver.kill()
+        wait_for_follower_report(standby)
+        assert require_success(standby, "promote", "--force", "--timeout", 240)["lost_ranges"] == []
+    assert read_rows(standby) == read_rows(source)
 
 
 def test_live_log_replaces_missing_log_file_that_no_writer_has_marked(start_cluster, tmp_path):

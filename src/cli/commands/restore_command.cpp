@@ -190,7 +190,11 @@ Result<ExitCode> run_follower(const RestoreArguments& arguments, bool is_json) {
 
 Result<ExitCode> abort_restore(const RestoreArguments& arguments, bool is_json) {
   if (arguments.restores_lost_shards) {
-    return run_abort(arguments.transfer.client, get_lost_shard_job_name(), {}, is_json);
+    const Result<Database> database = connect_client(arguments.transfer.client);
+    RETURN_IF_ERROR(database);
+    const Result<std::string> job_name = find_lost_shard_job_name({*database, arguments.transfer.client.timeout});
+    RETURN_IF_ERROR(job_name);
+    return run_abort(arguments.transfer.client, *job_name, {}, is_json);
   }
   const KeyRange range = arguments.prefix.empty() ? get_whole_key_space() : arguments.get_range();
   return run_abort(arguments.transfer.client, derive_job_name("restore", range), range, is_json);
