@@ -8,10 +8,12 @@
 
 **Fix.** `scan --json` prints `snapshot_version` in each line, and the import advances the cluster past the highest one, by the function that a prefix restore uses.
 
-**Tests.** `test_appended_rows_follow_those_of_another_cluster`, from a cluster and from a backup.
+A file without that field, such as an export by 0.3.0, stayed unprotected at first. A versionstamp cannot be told from an application's integer, and advancing past every
+such integer would let one ordinary row use up the cluster's versions. A bound solves that: a cluster's versions stay below 2^52 through 63 successive restores. For a line without the field,
+the import now advances past the highest number below 2^52 in any 8 bytes of the key. That is a maximum, so all such imports together use at most 2^52 of the 2^62 versions.
 
-**Cost and limits.** Any eight bytes of a key may be a version, so nothing can protect the rows of a file without that field. Such files must be exported again.
+**Tests.** `test_appended_rows_follow_those_of_another_cluster`, from a cluster and from a backup, `test_appended_rows_follow_those_of_a_file_without_snapshot_version`
+and `test_file_without_snapshot_version_advances_only_past_possible_versions`.
 
-No rule on the keys can replace the field. `append_row` puts the version after a prefix of the application's choice, so such a key equals one with a big-endian
-integer of the application. Advancing past every such integer would let one ordinary row use up the cluster's versions, which no later restore could regain.
-`test_appended_rows_follow_those_of_a_file_without_snapshot_version` is an expected failure.
+**Cost and limits.** A file with binary keys and without the field can raise the cluster's version up to 2^52, which JSON numbers still hold exactly. Keys of printable text raise nothing.
+A file without the field from a cluster beyond version 2^52 is not protected. The parser visits each key byte once more; its speed was not measured.

@@ -238,7 +238,6 @@ def test_appended_rows_follow_those_of_another_cluster(start_cluster, tmp_path, 
     assert [value for _, value in read_prefix(target, b"mail/")] == values
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not tell which key bytes are versions")
 def test_appended_rows_follow_those_of_a_file_without_snapshot_version(start_cluster, tmp_path):
     cluster = start_cluster()
     rows = [(b"mail/" + version.to_bytes(8, "big"), b"imported") for version in range(1, 100)]
@@ -290,6 +289,14 @@ def test_abort_frees_the_range_and_the_files(cluster, large_input, is_paused):
     assert read_prefix(cluster, b"large/") == [(b"large/key", b"value")]
     require_success(cluster, "clear", "large/key")
     wait_until(lambda: count_staged_files(cluster) == 0, "the removal of the staged files")
+
+def test_file_without_snapshot_version_advances_only_past_possible_versions(start_cluster, tmp_path):
+    cluster = start_cluster()
+    for prefix, number, is_passed in ((b"a/", 0x10_1112_1314_1516, False), (b"b/", 0x0F_0102_0304_0506, True)):
+        path = write_file(tmp_path / "rows", [(prefix + number.to_bytes(8, "big") + b"x", b"")])
+        version = require_success(cluster, "import", "--prefix", prefix.decode(), path)["version"]
+        assert number < version < 1 << 52 if is_passed else version < 1 << 32
+
 
 
 def test_many_parts_wait_for_a_slow_server(cluster, tmp_path):

@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "cli/support/text.h"
+#include "common/restore_state.h"
 #include "protocol/rows.h"
 #include "protocol/validation.h"
 
@@ -15,6 +16,8 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr std::string_view kUtf8ByteOrderMark = "\xef\xbb\xbf";
+// A cluster's versions stay below this through 63 successive restores, and as many more stay exact as JSON numbers.
+constexpr Version kVersionEstimateLimit = 64 * kMaxSkippedCount;
 
 struct RowReference {
   std::uint64_t key_word = 0;  // Orders most rows without a look at their keys.
@@ -126,6 +129,18 @@ void sort_rows(std::vector<RowReference>& rows, const auto& get_key) {
   });
 }
 
+// Returns the highest number below kVersionEstimateLimit that any 8 bytes of `key` hold in big-endian order. A
+// versionstamp may be at any offset, and cannot be told from other bytes.
+Version estimate_key_version(std::string_view key) {
+  Version max_version = 0;
+  Version window = ~Version{0};
+  for (const unsigned char byte : key) {
+    window = window << 8 | byte;
+    if (window < kVersionEstimateLimit) max_version = std::max(max_version, window);
+  }
+  return max_version;
+}
+
 Result<void> append_parsed_row(RowParser& parser, std::string_view line, const KeyRange& range, ParsedRun& run) {
   RETURN_IF_ERROR(parser.parse_line(line));
   Result<std::string> key = parser.decode_key();
@@ -139,7 +154,7 @@ Result<void> append_parsed_row(RowParser& parser, std::string_view line, const K
   RETURN_IF_ERROR(validate_restored_row(*key, *value));
   const Result<Version> version = parser.decode_snapshot_version();
   RETURN_IF_ERROR(version);
-  run.max_snapshot_version = std::max(run.max_snapshot_version, *version);
+  run.max_snapshot_version = std::max(run.max_snapshot_version, *version != 0 ? *version : estimate_key_version(*key));
   append_row(run.rows, *key, *value);
   return {};
 }

@@ -17,8 +17,8 @@ struct LineBlock {
 };
 
 struct ParsedRun {
-  std::string rows;  // Packed, in key order.
-  Version max_snapshot_version = 0;
+  std::string rows;                  // Packed, in key order.
+  Version max_snapshot_version = 0;  // For a line without that field, a bound of the versions in its key.
 };
 
 // Fails with invalid_argument, and names the file and the line,
