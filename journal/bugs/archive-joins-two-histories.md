@@ -20,4 +20,5 @@ only, and a backup from before the last 16 recovery elections cannot be proved t
 **What 0.3.0 wrote.** Its manifest has the instance ID and a version V, and nothing of the history. Suppose that the cluster has had a recovery election at a version below V, and has since passed V.
 A backup from before a `trust` on older disks and one from after it can then have equal manifests, so no function of the manifest and the cluster's history tells them apart.
 Refusing both would stop the archive at the upgrade of every cluster that has had a power loss, and make its refills drop commits, so both are accepted.
+The manifest's times do not help: 0.3.0 takes them from the writer's clock, and a recovery election records no time of its own.
 `ExpectedFailureRefusesAbandonedBackupOfAnEarlierRelease` shows the open case. It ends with the first write of a newer writer.

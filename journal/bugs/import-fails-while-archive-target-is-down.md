@@ -18,3 +18,12 @@ The first form of this fix gave up on every silent writer. A tester (model-label
 
 After such a success, the returned writer archives the later commits before the imported rows, so the loss of the cluster during that copy costs their range:
 `test_import_during_writer_outage_is_restorable_with_later_commits` is an expected failure. Failing the command instead was the behaviour that this page describes, and breaks programs that import while a target is down.
+
+**Why no fix exists.** At that success the rows are only on the table servers. A returned writer needs time to copy them, and the cluster can be lost within that time, whatever it copies first.
+Three behaviours remain:
+
+- The command waits or fails until some writer has copied the rows. The cluster cannot tell a stopped writer from one that was retired, so every import after the retirement of an archive would fail.
+- The writer archives no later commit until it has the rows, as 0.3.0 did in effect. The same loss of the cluster then costs the range and also all later commits.
+- The writer archives the later commits at once, and a restore names the range as lost. This loses least, and is the present behaviour.
+
+An ordinary commit that is acknowledged while the writer is stopped is equally unprotected until the writer has caught up.

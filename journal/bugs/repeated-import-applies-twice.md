@@ -6,16 +6,22 @@
 
 **Cause.** The importer looked for an earlier publication only if the prefix held a row. The topology also keeps only 32 ended jobs.
 
-**Fix.** The importer always looks first. From cluster version 4 on, the topology lists a digest of the last 4,096 published parts, apart from their jobs.
+**Fix.** The importer always looks first. From cluster version 4 on, the leader records each published part as a system row, which backups, archives and standby clusters carry.
+A new leader writes the rows of the jobs in its topology again, since its predecessor may have ended directly after a publication.
 If the input was published and the prefix is empty, the repetition cannot be told from a deliberate second import. The command then changes nothing and fails, since success would mislead the second kind of caller.
 
-**Tests.** `test_repetition_changes_nothing_after_rows_are_consumed`, with 0 and 40 later jobs.
+**Tests.** `test_repetition_changes_nothing_after_rows_are_consumed`, with 0 and 40 later jobs, `test_restored_cluster_recognizes_repeated_import`,
+`test_cluster_restored_from_archive_recognizes_repeated_import`, `ImportTest.NextLeaderRecordsPublishedParts` and `PublishedPartsTest`.
 A tester of this fix found that a repeated empty part still began a second job, which the other parts then joined: `test_repeated_empty_part_begins_no_second_import`.
 
-**Cost and limits.** A deliberate second import of the same input needs another `--job`. A repetition after more than 4,096 other parts is not recognized.
+The first fix listed the last 4,096 parts in the topology. That travels in one frame and is in no backup, so older imports, and all before a restore, still applied twice.
+Its expected failure called the list's functions, which are deleted. `PublishedPartsTest.RecognizesPartAfterManyLaterImports` replaces it, with the same 5,000 jobs.
 
-That limit is open, with the expected failure `ExpectedFailureRecognizesPartAfterManyLaterImports`. The topology travels in one frame, so no list or filter in it can recognize
-unboundedly many inputs without refusing new ones. A fix has to store each digest as a system row in the publication's commit, and let the leader load it for a `QUERY`. That was not attempted.
+**Cost and limits.** A deliberate second import of the same input needs another `--job`. Each part keeps a row of about 30 bytes forever. An import makes one or two more reads, so it needs the shard of the system rows.
+The first batch after an election rewrites the rows of up to 33 jobs. Speed was not measured.
 
-For the same reason, a backup lacks the list, so a restored cluster recognizes no earlier import: the expected failure `test_restored_cluster_recognizes_repeated_import`. By inspection, a promoted standby is the same.
-System rows would fix both.
+The rows are in the batch after the publication. A cluster that is restored or promoted at exactly the publication's version therefore has the imported rows without their record:
+`test_cluster_restored_at_version_of_import_recognizes_its_repetition` is an expected failure. The other two positions were rejected by reading, and not tried:
+
+- In the publication's own record, table servers, followers and the archive's format all take that entry for the only one. Writers and followers of 0.3.0 must keep working at cluster version 4.
+- In the batch before it, the record would exist without the import after an election between the two. So it would in each standby that stops before an uncopied import, and each restore to just before one.

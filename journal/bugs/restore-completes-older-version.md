@@ -21,3 +21,5 @@ The begun version cannot be replaced, since a process of the earlier command may
 A follower now says so instead of retrying forever. `test_first_load_restarts_after_its_version_has_become_unrestorable` is an expected failure.
 
 A leader of 0.3.0 does not record who chose the version. Against such a cluster, a repetition or a later `--part` by this release's command is refused if the archive has grown, and names the `--version` to add.
+`test_restore_in_parts_into_previous_release_needs_no_version` is an expected failure. Such a cluster has the same state after a follower's part as after a plain restore's, so accepting
+the command would bring this page's bug back. A mark in the random `skipped_count` could record the first command, but no later one could clear it.

@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "common/test_hooks.h"
+#include "import/published_part_lookup.h"
 #include "import/publisher.h"
 #include "tillerkv/limits.h"
 
@@ -55,13 +56,6 @@ std::vector<std::string> list_servers(const proto::ImportReply& state, std::stri
   return {shard->servers().begin(), shard->servers().end()};
 }
 
-std::optional<proto::PublishedPart> find_published_part(const proto::ImportReply& state, std::uint64_t digest) {
-  for (const proto::ImportPart& part : state.job().parts()) {
-    if (compute_part_digest(state.job(), part) == digest) return describe_published_part(state.job(), part);
-  }
-  return state.has_published_part() ? std::optional(state.published_part()) : std::nullopt;
-}
-
 }  // namespace
 
 PartImporter::PartImporter(const Database& database, ImportPlan plan, Duration timeout)
@@ -107,21 +101,22 @@ Future<PartImporter::Status> PartImporter::reserve_and_place() {
 }
 
 Future<void> PartImporter::reserve_range() {
-  Request query;
-  query.mutable_part()->set_index(plan_.part_index);
-  query.mutable_part()->set_fingerprint(plan_.fingerprint);
-  const std::uint64_t digest = compute_part_digest(describe_job(plan_), query.part());
-  CO_RETURN_IF_ERROR(co_await client_.send_step(Request::QUERY, std::move(query)));
+  CO_RETURN_IF_ERROR(co_await client_.send_step(Request::QUERY));
   const std::shared_ptr<const proto::ImportReply> state = client_.get_state();
   if (state->has_job() && is_job_active(state->job())) co_return {};
   if (!plan_.replaces_rows) {
-    const std::optional<proto::PublishedPart> published = find_published_part(*state, digest);
-    if (published && state->replacement_version() != 0) {
+    proto::ImportPart part;
+    part.set_index(plan_.part_index);
+    part.set_fingerprint(plan_.fingerprint);
+    Result<PublishedInput> input = co_await find_published_input(client_, describe_job(plan_), std::move(part));
+    CO_RETURN_IF_ERROR(input);
+    const std::optional<proto::PublishedPart>& published = input->part;
+    if (published && input->replacement_version != 0) {
       co_return make_error(ErrorCode::invalid_argument,
                            "import job {} published this input at version {}, and another import at version {} has "
                            "replaced its rows; nothing was changed. To import it a second time, clear the prefix and "
                            "pass another --job",
-                           quote_key(plan_.job_name), published->version(), state->replacement_version());
+                           quote_key(plan_.job_name), published->version(), input->replacement_version);
     }
     // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
     const Result<void> emptiness = co_await check_range_is_empty();
@@ -141,10 +136,11 @@ Future<void> PartImporter::reserve_range() {
     // The repetition of an interrupted command cannot be told from a deliberate second import. Only an import
     // without any row may begin again; an empty part would let the others join it.
     if (published && (published->row_count() > 0 || plan_.part_count > 1)) {
-      co_return make_error(ErrorCode::invalid_argument,
-                           "import job {} published this input at version {}, and its rows have been deleted since; "
-                           "nothing was changed. To import it a second time, pass another --job",
-                           quote_key(plan_.job_name), published->version());
+      co_return make_error(
+          ErrorCode::invalid_argument,
+          "import job {} published this input at version {}, and its rows have been deleted or lost since; "
+          "nothing was changed. To import it a second time, pass another --job",
+          quote_key(plan_.job_name), published->version());
     }
   }
   Request request;

@@ -143,6 +143,7 @@ Future<Version> publish_staged_job(JobClient& client, std::function<void(std::st
   // Runs from the first error after the last progress. The servers restart work that has failed, so their being busy
   // is no progress.
   std::optional<Instant> deadline;
+  Instant move_deadline = Instant::max();  // Runs while the moves of the shards are stalled.
   int max_sealed_count = 0;
   for (Duration delay = kMinPollInterval;; delay = std::min(delay * 5 / 4, kMaxPollInterval)) {
     CO_RETURN_IF_ERROR(client.check_job());
@@ -157,8 +158,14 @@ Future<Version> publish_staged_job(JobClient& client, std::function<void(std::st
     max_sealed_count = std::max(max_sealed_count, sealed_count);
     const bool is_working = result.error().code == ErrorCode::conflict;
     if (!is_working && !deadline) deadline = client.compute_deadline(result.error());
+    if (!state->are_moves_stalled()) {
+      move_deadline = Instant::max();
+    } else if (is_working) {
+      move_deadline = std::min(move_deadline, client.compute_deadline(result.error()));
+      result.error().message += ", and no move is copying rows";
+    }
     if (delay == kMaxPollInterval) report_wait("waiting to publish: " + result.error().message);
-    CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), is_working ? Instant::max() : *deadline, delay));
+    CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), is_working ? move_deadline : *deadline, delay));
     CO_RETURN_IF_ERROR(co_await client.send_step(proto::ImportRequest::QUERY));
     // The servers also remove their files when the job ends.
     if (result.error().code == ErrorCode::range_lost && client.get_state()->layout_hash() == state->layout_hash()) {

@@ -132,25 +132,6 @@ std::uint64_t get_last_job_id(const proto::Topology& topology) {
   return id;
 }
 
-std::uint64_t compute_part_digest(const proto::ImportJob& job, const proto::ImportPart& part) {
-  std::string bytes;
-  for (const std::string* field : {&job.name(), &job.begin(), &job.end()}) append_string(bytes, *field);
-  for (const std::uint32_t field : {job.part_count(), part.index()}) append_varint(bytes, field);
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), part.fingerprint());
-}
-
-proto::PublishedPart describe_published_part(const proto::ImportJob& job, const proto::ImportPart& part) {
-  proto::PublishedPart published;
-  published.set_digest(compute_part_digest(job, part));
-  published.set_job_id(job.id());
-  published.set_version(job.version());
-  published.set_row_count(part.totals().row_count());
-  std::string bounds;
-  for (const std::string* bound : {&job.begin(), &job.end()}) append_string(bounds, *bound);
-  published.set_range_digest(XXH3_64bits(bounds.data(), bounds.size()));
-  return published;
-}
-
 bool is_shard_reserved(const proto::Topology& topology, int shard_index) {
   const std::string& key = topology.shards(shard_index).begin();
   return std::ranges::any_of(topology.imports(), [&](const proto::ImportJob& job) {

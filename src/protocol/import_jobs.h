@@ -69,9 +69,6 @@ bool are_all_parts_staged(const proto::ImportJob& job);
 const proto::ImportPart* find_part(const proto::ImportJob& job, std::uint32_t part_index);
 const proto::ImportJob* find_job(const proto::Topology& topology, std::uint64_t job_id);
 std::uint64_t get_last_job_id(const proto::Topology& topology);
-// Identifies the input of `part` together with the name, the range and the part count of `job`.
-std::uint64_t compute_part_digest(const proto::ImportJob& job, const proto::ImportPart& part);
-proto::PublishedPart describe_published_part(const proto::ImportJob& job, const proto::ImportPart& part);
 // A reserved range consists of whole shards.
 bool is_shard_reserved(const proto::Topology& topology, int shard_index);
 // Returns the indexes [first, end) of the shards that overlap `range`, which is not empty.

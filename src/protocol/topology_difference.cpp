@@ -62,7 +62,6 @@ bool apply_edits(List<Element>& base, const Edits& edits, List<Element>& inserte
 
 void compute_import_edits(const proto::Topology& base, proto::TopologyDifference& difference) {
   proto::Topology& changes = *difference.mutable_changes();
-  compute_edits(base.published_parts(), *changes.mutable_published_parts(), *difference.mutable_published_part_edits());
   compute_edits(base.imports(), *changes.mutable_imports(), *difference.mutable_import_edits());
   for (proto::ImportJob& job : *changes.mutable_imports()) {
     const proto::ImportJob* base_job = find_job(base, job.id());
@@ -84,9 +83,7 @@ bool apply_import_edits(proto::Topology& base, const proto::TopologyDifference& 
       return false;
     }
   }
-  return apply_edits(*base.mutable_imports(), difference.import_edits(), *next.mutable_imports()) &&
-         apply_edits(*base.mutable_published_parts(), difference.published_part_edits(),
-                     *next.mutable_published_parts());
+  return apply_edits(*base.mutable_imports(), difference.import_edits(), *next.mutable_imports());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "common/restore_state.h"
 #include "protocol/import_jobs.h"
 #include "protocol/ownership_rows.h"
+#include "protocol/published_parts.h"
 #include "protocol/read_groups.h"
 #include "protocol/rows.h"
 #include "tillerkv/limits.h"
@@ -243,7 +244,9 @@ Result<void> validate_read_request(const proto::ReadRequest& request, Role role)
                       kMaxRangesPerRead);
   }
   for (const auto& range : request.ranges()) {
-    const bool is_public = is_ownership_range(range.begin(), range.end());
+    const bool is_public =
+        is_ownership_range(range.begin(), range.end()) ||
+        (range.begin().starts_with(kPublishedPartPrefix) && range.end().starts_with(kPublishedPartPrefix));
     RETURN_IF_ERROR(validate_range_below(range.begin(), range.end(), is_public ? kKeySpaceEnd : limit_key));
   }
   return {};

@@ -59,6 +59,9 @@ class Administration {
                                            proto::ImportReply& /*reply*/) {
     return make_error(ErrorCode::invalid_argument, "this store does not support imports");
   }
+  // Optional: as encode_published_parts, for the newest state in the log. Requires a FencedLog. It is called for each
+  // batch.
+  virtual std::string encode_publications(Version& /*recorded_version*/) const { return {}; }
   // Optional: describes the history that the FencedLog continues.
   virtual void describe_history(proto::HistoryDescription& /*description*/) const {}
   virtual StoreStatus get_status() const = 0;

@@ -6,7 +6,8 @@ import pathlib
 import signal
 import subprocess
 
-from archive_support import run_offline, scan_backup
+import pytest
+from archive_support import run_offline, scan_backup, start_archiver, wait_for_version
 from local_cluster import start_cluster, wait_until
 from process_support import BINARY, TIMEOUT_SECONDS, find_base_port
 from test_rolling_upgrade import replace_binary, run_load
@@ -63,3 +64,23 @@ def test_previous_clients_work_through_rollback_and_upgrade(tmp_path):
                 process.wait()
     for table in cluster.tables:
         assert "is_damaged=true" not in table.log_path.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="its leader does not record who chose the version")
+def test_restore_in_parts_into_previous_release_needs_no_version(tmp_path):
+    archive_path = tmp_path / "archive"
+
+    def restore_part(part):
+        command = [BINARY, *target.build_command("restore", archive_path, "--part", part)[1:]]
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    with (
+        start_cluster(BINARY, tmp_path / "source", ["--base-port", find_base_port()]) as source,
+        start_cluster(PREVIOUS_BINARY, tmp_path / "target", ["--base-port", find_base_port()]) as target,
+        start_archiver(source, archive_path),
+    ):
+        assert restore_part("0/2").returncode == 0
+        output = subprocess.check_output(source.build_command("set", "later", ""), timeout=TIMEOUT_SECONDS)
+        wait_for_version(archive_path, json.loads(output)["version"])
+        if (process := restore_part("1/2")).returncode != 0:
+            raise ChildProcessError(process.stderr)

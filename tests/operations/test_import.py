@@ -11,6 +11,7 @@ import subprocess
 
 import pytest
 import tillerkv
+from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
 from test_backup import kill_leader, read_rows, require_failure, require_success, write_rows
 from test_zones import FAST_MOVES, run_successfully
@@ -193,7 +194,6 @@ def test_repetition_fails_after_prefix_is_imported_again(cluster, tmp_path, job_
     assert read_prefix(cluster, prefix.encode()) == [(key, b"second")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup lacks the list of published parts")
 def test_restored_cluster_recognizes_repeated_import(start_cluster, tmp_path):
     source, target = start_cluster(), start_cluster()
     command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", [(b"gifts/row", b"sword")])]
@@ -203,6 +203,49 @@ def test_restored_cluster_recognizes_repeated_import(start_cluster, tmp_path):
     require_success(target, "restore", tmp_path / "backup")
     subprocess.run(target.build_command(*command), capture_output=True)
     assert read_prefix(target, b"gifts/") == []
+
+
+def test_read_write_role_finds_its_published_input(start_cluster, tmp_path):
+    cluster = start_cluster("--tls")
+    role = ["--tls-dir", cluster.directory / "tls/read-write"]
+    command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", [(b"gifts/row", b"sword")]), *role]
+    require_success(cluster, *command)
+    require_success(cluster, "clear", "gifts/row", *role)
+    assert "published this input" in require_failure(cluster, *command)
+
+
+def repeat_import_after_restore_from_archive(start_cluster, tmp_path, has_later_commit):
+    """Returns the rows that the repetition adds to the restored cluster."""
+    source, target, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", [(b"gifts/row", b"sword")])]
+    with start_archiver(source, archive):
+        version = require_success(source, *command)["version"]
+        if has_later_commit:
+            version = require_success(source, "set", "later", "")["version"]
+        wait_for_version(archive, version)
+    require_success(target, "restore", archive, "--version", version)
+    require_success(target, "clear", "gifts/row")
+    subprocess.run(target.build_command(*command), capture_output=True)
+    return read_prefix(target, b"gifts/")
+
+
+def test_cluster_restored_from_archive_recognizes_repeated_import(start_cluster, tmp_path):
+    assert repeat_import_after_restore_from_archive(start_cluster, tmp_path, has_later_commit=True) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the batch after a publication records its parts")
+def test_cluster_restored_at_version_of_import_recognizes_its_repetition(start_cluster, tmp_path):
+    assert repeat_import_after_restore_from_archive(start_cluster, tmp_path, has_later_commit=False) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the job name identifies an attempt")
+def test_part_of_abandoned_attempt_is_not_published(cluster, tmp_path):
+    command = ["import", "--prefix", "attempt/", "--job", "attempt", "--part"]
+    require_success(cluster, *command, "0/2", write_file(tmp_path / "old", [(b"attempt/0", b"old")]))
+    for index in (1, 0):
+        path = write_file(tmp_path / "new", [(b"attempt/%d" % index, b"new")])
+        subprocess.run(cluster.build_command(*command, f"{index}/2", path), capture_output=True)
+    assert (b"attempt/0", b"old") not in read_prefix(cluster, b"attempt/")
 
 
 def test_repeated_empty_part_begins_no_second_import(cluster, tmp_path):
@@ -247,6 +290,14 @@ def test_appended_rows_follow_those_of_a_file_without_snapshot_version(start_clu
     assert [value for _, value in read_prefix(cluster, b"mail/")] == [b"imported"] * len(rows) + [b"new"]
 
 
+def test_file_without_snapshot_version_advances_only_past_possible_versions(start_cluster, tmp_path):
+    cluster = start_cluster()
+    for prefix, number, is_passed in ((b"a/", 0x10_1112_1314_1516, False), (b"b/", 0x0F_0102_0304_0506, True)):
+        path = write_file(tmp_path / "rows", [(prefix + number.to_bytes(8, "big") + b"x", b"")])
+        version = require_success(cluster, "import", "--prefix", prefix.decode(), path)["version"]
+        assert number < version < 1 << 52 if is_passed else version < 1 << 32
+
+
 def test_import_accepts_snapshot_version_beyond_limit_of_version_advance(start_cluster, tmp_path):
     cluster, version = start_cluster(), (1 << 62) + 1
     path = tmp_path / "rows"
@@ -289,14 +340,6 @@ def test_abort_frees_the_range_and_the_files(cluster, large_input, is_paused):
     assert read_prefix(cluster, b"large/") == [(b"large/key", b"value")]
     require_success(cluster, "clear", "large/key")
     wait_until(lambda: count_staged_files(cluster) == 0, "the removal of the staged files")
-
-def test_file_without_snapshot_version_advances_only_past_possible_versions(start_cluster, tmp_path):
-    cluster = start_cluster()
-    for prefix, number, is_passed in ((b"a/", 0x10_1112_1314_1516, False), (b"b/", 0x0F_0102_0304_0506, True)):
-        path = write_file(tmp_path / "rows", [(prefix + number.to_bytes(8, "big") + b"x", b"")])
-        version = require_success(cluster, "import", "--prefix", prefix.decode(), path)["version"]
-        assert number < version < 1 << 52 if is_passed else version < 1 << 32
-
 
 
 def test_many_parts_wait_for_a_slow_server(cluster, tmp_path):

@@ -67,7 +67,8 @@ CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows,
   }
   // Otherwise even the newest snapshot would conflict with the rolled-back writes.
   needs_batch_ = resolver.has_unsealed_versions();
-  if (needs_batch_) schedule_batch();
+  // Also for record_publications, since the previous leader may have ended directly after a publication.
+  schedule_batch();
 }
 
 void CommitPipeline::advance_history_time() {
@@ -81,6 +82,12 @@ void CommitPipeline::advance_history_time() {
 void CommitPipeline::advance_contact_clock(const ContactClock::Step& step) {
   lease_expiry_.advance_clock(step);
   if (lease_expiry_.has_expired_leases()) schedule_batch();
+}
+
+void CommitPipeline::record_publications() {
+  // The import that replaces the system rows would undo these.
+  if (resolver_.find_blocked_system_rows()) return;
+  resolver_.add_system_mutations(administration_.encode_publications(recorded_publication_version_));
 }
 
 void CommitPipeline::end_expired_leases() {
@@ -200,6 +207,7 @@ void CommitPipeline::form_batches() {
       replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
     }
     resolver_.set_blocked_ranges(administration_.get_blocked_ranges());
+    record_publications();
     end_expired_leases();
     batch_start_time_ = loop_.get_time();
     activations_.start_batch(batch_start_time_);

@@ -74,6 +74,7 @@ class CommitPipeline {
   void form_batches();
   bool can_form_batch() const;
   void advance_history_time();
+  void record_publications();
   void end_expired_leases();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
@@ -99,6 +100,7 @@ class CommitPipeline {
   const CommitPoint& commit_point_;
   Instant history_origin_;  // When history time would have been zero.
   bool is_stopped_ = false;
+  Version recorded_publication_version_ = 0;  // Of the last import that this leader has recorded as system rows.
   bool needs_batch_ = false;
 
   std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.

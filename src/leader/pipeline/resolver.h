@@ -111,6 +111,8 @@ class Resolver {
   }
   // Adds the packed mutations of commits that another cluster has decided to the open batch, as one commit.
   void commit_archived_mutations(std::string_view user_mutations, std::string_view system_mutations);
+  // Adds packed mutations of system rows that the resolver does not cache to the open batch.
+  void add_system_mutations(std::string_view mutations) { system_mutations_ += mutations; }
 
   std::size_t get_batch_bytes() const {
     return entries_.get_bytes().size() + system_mutations_.size() - logged_system_bytes_ + deferred_client_ids_.size();

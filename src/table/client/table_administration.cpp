@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "protocol/lost_ranges.h"
+#include "protocol/published_parts.h"
 #include "protocol/restore_state.h"
 #include "protocol/sequences.h"
 #include "table/client/cluster_upgrade.h"
@@ -70,6 +71,10 @@ Result<void> TableAdministration::execute_import_step(const proto::ImportRequest
   TableManager* manager = lease_.get_log() ? lease_.get_log()->get_manager() : nullptr;
   if (!manager) return make_error(ErrorCode::overloaded, "epoch_start is being committed");
   return manager->execute_import_step(request, seal_publication, reply);
+}
+
+std::string TableAdministration::encode_publications(Version& recorded_version) const {
+  return encode_published_parts(*lease_.get_log()->get_writer().get_topology(), recorded_version);
 }
 
 void TableAdministration::describe_history(proto::HistoryDescription& description) const {

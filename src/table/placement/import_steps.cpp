@@ -19,8 +19,8 @@ using Request = proto::ImportRequest;
 constexpr int kMaxActiveJobCount = 16;
 // An importer that has missed the end of its job can ask for it until this many newer jobs have ended.
 constexpr int kMaxEndedJobCount = 32;
-// The repetition of a published import is recognized until this many newer parts have been published.
-constexpr int kMaxPublishedPartCount = 4096;
+// A target that is copying rows reports progress more often than this.
+constexpr Duration kMinMoveStallDuration = 2s;
 // A whole topology travels in one frame, and so does a server's status, which has both bounds of each shard.
 constexpr std::size_t kMaxTopologyBytes = kMaxFrameBytes / 3;
 
@@ -222,28 +222,21 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     lost_range.set_begin(range.begin);
     lost_range.set_end(range.end);
   }
-  if (request.has_part()) {
-    const auto published = std::ranges::find(
-        topology.published_parts(), compute_part_digest(request.job(), request.part()), &proto::PublishedPart::digest);
-    if (published != topology.published_parts().end()) *reply.mutable_published_part() = *published;
-    for (auto later = published; later != topology.published_parts().end(); ++later) {
-      if (later->job_id() != published->job_id() && later->range_digest() == published->range_digest() &&
-          later->row_count() > 0) {
-        reply.set_replacement_version(later->version());
-      }
-    }
-  }
+  reply.set_records_published_parts(get_cluster_version(topology) >= kClusterVersion4);
   const proto::ImportJob* job = find_requested_job(topology, request);
   if (job) *reply.mutable_job() = *job;
   if (!job || !is_job_active(*job)) return reply;
+  Duration min_stall_duration = Duration::max();
   for (auto [index, end_index] = find_shard_indexes(topology, get_job_range(*job)); index < end_index; ++index) {
     proto::ImportShard& shard = *reply.add_shards();
     shard.set_begin(topology.shards(index).begin());
     shard.set_end(std::string(get_shard_end(topology, index)));
     for (std::string& name : list_staging_servers(view, topology.shards(index))) shard.add_servers(std::move(name));
-    shard.set_is_moving(std::ranges::any_of(topology.shards(index).incoming(), [&](const std::string& name) {
-      return contains_name(shard.servers(), name);
-    }));
+    for (const std::string& name : topology.shards(index).incoming()) {
+      if (!contains_name(shard.servers(), name)) continue;
+      shard.set_is_moving(true);
+      min_stall_duration = std::min(min_stall_duration, view.get_server(name).copy_stall_duration);
+    }
     std::string bytes = shard.SerializeAsString();
     // A server that has restarted may have another disk, so what it has sealed before proves nothing.
     for (const std::string& name : shard.servers()) {
@@ -253,20 +246,11 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     }
     reply.set_layout_hash(XXH3_64bits_withSeed(bytes.data(), bytes.size(), reply.layout_hash()));
   }
+  reply.set_are_moves_stalled(min_stall_duration != Duration::max() && min_stall_duration >= kMinMoveStallDuration);
   for (const proto::Server& server : topology.servers()) {
     (*reply.mutable_server_addresses())[server.name()] = server.address();
   }
   return reply;
-}
-
-void record_published_parts(std::uint64_t job_id, Version version, proto::Topology& next) {
-  const proto::ImportJob& job = *find_job(next, job_id);
-  if (job.replaces_rows() || get_cluster_version(next) < kClusterVersion4) return;
-  auto& parts = *next.mutable_published_parts();
-  for (const proto::ImportPart& part : job.parts()) {
-    (*parts.Add() = describe_published_part(job, part)).set_version(version);
-  }
-  parts.DeleteSubrange(0, std::max(parts.size() - kMaxPublishedPartCount, 0));
 }
 
 void drop_shard_totals(proto::Topology& next) {

@@ -15,9 +15,6 @@ Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view,
 // Returns the state of the job that `request` names.
 proto::ImportReply describe_import(const ClusterView& view, const proto::ImportRequest& request);
 
-// Lists the parts of the job that `next` publishes at `version`, so that they are known after the job's removal.
-void record_published_parts(std::uint64_t job_id, Version version, proto::Topology& next);
-
 // Drops what only the record of a publication needs.
 void drop_shard_totals(proto::Topology& next);
 

@@ -142,7 +142,6 @@ Result<void> TableManager::execute_import_step(const proto::ImportRequest& reque
     }
     if (*next && request.step() == proto::ImportRequest::PUBLISH) {
       const PublicationBatch batch = seal_publication(request.job().name(), get_job_range(request.job()));
-      record_published_parts(request.job_id(), batch.version, **next);
       log_.append_publication(std::move(**next), request.job_id(), batch);
     } else if (*next) {
       log_.append_topology(std::move(**next));

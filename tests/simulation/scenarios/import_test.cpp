@@ -5,6 +5,7 @@
 
 #include "common/test_hooks.h"
 #include "import/part_importer.h"
+#include "protocol/published_parts.h"
 #include "protocol/rows.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -199,6 +200,45 @@ TEST_F(ImportTest, MergeThatKeepsFailingEndsAtTimeout) {
   EXPECT_EQ(get_result_name(publish_job()), "timeout");
   EXPECT_LT(get_time() - start_time, 20s);
   for (Machine& table : get_cluster().get_tables()) table.row_faults.lacks_staging_space = false;
+  require_value(publish_job());
+}
+
+// It cannot know whether the batch after the publication is in the log.
+TEST_F(ImportTest, NextLeaderRecordsPublishedParts) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_part(0)));
+  require_value(publish_job());
+  run_for(1s);
+  const auto has_recorded_parts = std::make_shared<bool>();
+  intercept_frames(FrameAction::drop, [has_recorded_parts](const SimulatedFrame& frame) {
+    *has_recorded_parts |=
+        has_records(frame) && frame.decode_message().SerializeAsString().contains(kPublishedPartPrefix);
+    return false;
+  });
+  run_for(1s);
+  EXPECT_FALSE(*has_recorded_parts);
+  get_cluster().kill_process(get_leader());
+  wait_until([&] { return *has_recorded_parts; });
+}
+
+TEST_F(ImportTest, StalledMoveEndsPublicationAtTimeout) {
+  begin_parts(4, 1, /*timeout=*/10s);
+  require_value(wait_for(stage_part(0)));
+  intercept_frames(FrameAction::postpone,
+                   [](const SimulatedFrame& frame) { return frame.get_type() == proto::Message::kCopyRequest; });
+  const auto get_shard = [&] {
+    const proto::Topology topology = get_monitor().get_topology();
+    return topology.shards(find_shard_index(topology, "p/"));
+  };
+  wait_until([&] { return get_shard().begin() == "p/"; });
+  proto::AdminRequest request;
+  request.set_drain_server(get_shard().replicas(0));
+  require_value(execute_admin(request));
+  wait_until([&] { return !get_shard().incoming().empty(); });
+  const Duration start_time = get_time();
+  EXPECT_EQ(get_result_name(publish_job()), "timeout");
+  EXPECT_LT(get_time() - start_time, 20s);
+  release_frames();
   require_value(publish_job());
 }
 

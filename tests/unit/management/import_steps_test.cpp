@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
@@ -97,25 +96,20 @@ class ImportStepsTest : public testing::Test {
   Request request_;
 };
 
-// Expected to fail: the topology is bounded, so it lists only the newest published parts.
-TEST_F(ImportStepsTest, ExpectedFailureRecognizesPartAfterManyLaterImports) {
-  create_cluster(3, 1);
-  proto::Topology topology = *view_.topology;
-  topology.set_cluster_version(kClusterVersion4);
-  proto::ImportJob& job = *topology.add_imports() = request_.job();
-  job.set_id(1);
-  job.set_state(proto::ImportJob::PUBLISHED);
-  proto::ImportPart& part = *job.add_parts();
-  const auto is_first_part_known = [&] {
-    request_.mutable_part()->set_fingerprint(0);
-    return describe_import({.topology = std::make_shared<proto::Topology>(topology)}, request_).has_published_part();
-  };
-  for (std::uint64_t fingerprint = 0; fingerprint < 5000; ++fingerprint) {
-    part.set_fingerprint(fingerprint);
-    record_published_parts(job.id(), /*version=*/fingerprint + 2, topology);
-    if (fingerprint == 4095) ASSERT_TRUE(is_first_part_known());
+TEST_F(ImportStepsTest, MovesAreStalledOnlyWhileNoTargetCopiesRows) {
+  create_cluster(4, 1);
+  execute_step(Request::RESERVE);
+  EXPECT_FALSE(describe_import(view_, request_).are_moves_stalled());
+  change_topology([](proto::Topology& topology) {
+    proto::Shard& shard = *topology.mutable_shards(find_shard_index(topology, "p/"));
+    shard.add_incoming(shard.replicas(2));
+    shard.mutable_replicas()->RemoveLast();
+  });
+  const std::string target = view_.topology->shards(find_shard_index(*view_.topology, "p/")).incoming(0);
+  for (const Duration stall_duration : {0s, 5s}) {
+    view_.servers[target].copy_stall_duration = stall_duration;
+    EXPECT_EQ(describe_import(view_, request_).are_moves_stalled(), stall_duration > 0s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_first_part_known()), "is_first_part_known");
 }
 
 TEST_F(ImportStepsTest, OnePartFillsHundredsOfServersEvenly) {

@@ -1,0 +1,56 @@
+#include "import/published_part_lookup.h"
+
+#include "common/bytes.h"
+#include "protocol/published_parts.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kRetryDelay = 5ms;
+
+Future<std::optional<proto::PublishedPart>> read_published_part(JobClient& client, std::string key) {
+  const KeyRange range{key, get_successor_key(key)};
+  for (std::optional<Instant> deadline;;) {
+    Result<Version> version = co_await client.get_raw_client().confirm_version();
+    CO_RETURN_IF_ERROR(version);
+    Result<proto::RangeReply> page = co_await client.get_raw_client().read_page(*version, range);
+    if (!page && page.error().code == ErrorCode::transaction_too_old) {
+      if (!deadline) deadline = client.compute_deadline(page.error());
+      CO_RETURN_IF_ERROR(co_await client.wait_for_retry(page.error(), *deadline, kRetryDelay));
+      continue;
+    }
+    CO_RETURN_IF_ERROR(page);
+    if (page->row_count() == 0) co_return std::optional<proto::PublishedPart>();
+    ByteReader reader(page->rows());
+    reader.read_string();
+    const std::string_view row = reader.read_string();
+    proto::PublishedPart part;
+    if (part.ParseFromArray(row.data(), static_cast<int>(row.size()))) co_return std::optional(std::move(part));
+    co_return make_error(ErrorCode::corruption, "the row {} is no PublishedPart", quote_key(key));
+  }
+}
+
+}  // namespace
+
+Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob job, proto::ImportPart part) {
+  const std::shared_ptr<const proto::ImportReply> state = client.get_state();
+  const std::string key = make_published_part_key(job, part);
+  PublishedInput input;
+  for (const proto::ImportPart& other : state->job().parts()) {
+    if (make_published_part_key(state->job(), other) == key) input.part = describe_published_part(state->job(), other);
+  }
+  // A cluster refuses reads during a full restore.
+  if (!state->records_published_parts() || job.end() > kSystemKeyBegin) co_return input;
+  if (!input.part) {
+    auto stored = co_await read_published_part(client, key);
+    CO_RETURN_IF_ERROR(stored);
+    input.part = std::move(*stored);
+  }
+  if (!input.part) co_return input;
+  auto last = co_await read_published_part(client, make_imported_range_key(get_job_range(job)));
+  CO_RETURN_IF_ERROR(last);
+  if (*last && (*last)->version() > input.part->version()) input.replacement_version = (*last)->version();
+  co_return input;
+}
+
+}  // namespace tillerkv

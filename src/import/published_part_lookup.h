@@ -1,0 +1,16 @@
+// Finds out whether an input has been imported before.
+#pragma once
+
+#include "import/job_client.h"
+
+namespace tillerkv {
+
+struct PublishedInput {
+  std::optional<proto::PublishedPart> part;  // Absent unless the input was published.
+  Version replacement_version = 0;           // Of the last import of rows into the same range after it, or 0.
+};
+
+// The state of `client` must be the reply to a QUERY for `job`, of which no attempt is active.
+Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob job, proto::ImportPart part);
+
+}  // namespace tillerkv

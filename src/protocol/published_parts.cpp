@@ -1,0 +1,64 @@
+#include "protocol/published_parts.h"
+
+#include <xxhash.h>
+
+#include "common/bytes.h"
+#include "protocol/cluster_version.h"
+#include "protocol/operations.h"
+
+namespace tillerkv {
+namespace {
+
+std::string make_digest_key(char kind, std::string_view bytes, std::uint64_t seed) {
+  std::string key = std::string(kPublishedPartPrefix) + kind;
+  append_fixed64(key, XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed));
+  return key;
+}
+
+// A restore may be repeated, and a job without rows cannot duplicate any.
+bool needs_record(const proto::ImportJob& job) {
+  return !job.replaces_rows() && job.end() <= kSystemKeyBegin && sum_part_totals(job).row_count > 0;
+}
+
+}  // namespace
+
+std::string make_published_part_key(const proto::ImportJob& job, const proto::ImportPart& part) {
+  std::string bytes;
+  for (const std::string* field : {&job.name(), &job.begin(), &job.end()}) append_string(bytes, *field);
+  for (const std::uint32_t field : {job.part_count(), part.index()}) append_varint(bytes, field);
+  return make_digest_key('p', bytes, part.fingerprint());
+}
+
+std::string make_imported_range_key(const KeyRange& range) {
+  std::string bytes;
+  for (const std::string* bound : {&range.begin, &range.end}) append_string(bytes, *bound);
+  return make_digest_key('r', bytes, /*seed=*/0);
+}
+
+proto::PublishedPart describe_published_part(const proto::ImportJob& job, const proto::ImportPart& part) {
+  proto::PublishedPart published;
+  published.set_job_id(job.id());
+  published.set_version(job.version());
+  published.set_row_count(part.totals().row_count());
+  return published;
+}
+
+std::string encode_published_parts(const proto::Topology& topology, Version& recorded_version) {
+  std::string mutations;
+  if (get_cluster_version(topology) < kClusterVersion4) return mutations;
+  // Published jobs are in the order of their versions, and all others have the version 0.
+  for (const proto::ImportJob& job : topology.imports()) {
+    if (job.version() <= recorded_version) continue;
+    recorded_version = job.version();
+    if (!needs_record(job)) continue;
+    std::string row;
+    for (const proto::ImportPart& part : job.parts()) {
+      row = describe_published_part(job, part).SerializeAsString();
+      append_mutation(mutations, {MutationType::set, make_published_part_key(job, part), row});
+    }
+    append_mutation(mutations, {MutationType::set, make_imported_range_key(get_job_range(job)), row});
+  }
+  return mutations;
+}
+
+}  // namespace tillerkv

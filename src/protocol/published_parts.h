@@ -1,0 +1,27 @@
+// The system rows that record the published parts of imports, so that no repetition applies one twice. Backups and
+// standby clusters carry them. Only the leader writes them, from cluster version 4 on, and any client may read them.
+//
+//   Key                                              Value
+//   ---                                              -----
+//   \xff/i/p, then the part's digest as fixed64      A PublishedPart message
+//   \xff/i/r, then the XXH3 of the range as fixed64  That of one part of the last import of rows into that range
+//
+// Readers of the log require a publication to be the only entry of its record, so the next batch writes these rows.
+#pragma once
+
+#include "protocol/import_jobs.h"
+
+namespace tillerkv {
+
+inline constexpr std::string_view kPublishedPartPrefix = "\xff/i/";
+
+// Identifies the input of `part` together with the name, the range and the part count of `job`.
+std::string make_published_part_key(const proto::ImportJob& job, const proto::ImportPart& part);
+std::string make_imported_range_key(const KeyRange& range);
+proto::PublishedPart describe_published_part(const proto::ImportJob& job, const proto::ImportPart& part);
+
+// Returns the packed mutations that record the jobs of `topology` published after `recorded_version`, and raises that.
+// Repeating them changes no row.
+std::string encode_published_parts(const proto::Topology& topology, Version& recorded_version);
+
+}  // namespace tillerkv
