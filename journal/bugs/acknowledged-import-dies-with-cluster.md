@@ -22,3 +22,10 @@ Archiving the staged files before the publication was rejected. The range would 
 **Cost and limits.** With a running writer, the commands take as much longer as the copy, plus about a second. Within 10 s of a writer's end they wait for the rest of those 10 s.
 The rows are visible and writable before they are archived, so the loss of the cluster during the wait still costs that range, and the command then fails.
 A writer or a leader of release 0.3.0 exchanges no reports, and before `tillerkv upgrade` a new leader knows a writer only from its first report. The load on the leader was not measured.
+
+**A repeated refill.** A tester (model-labelled) interrupted `restore --lost-shards` during its wait. The repetition found no lost range, and exited with 0 at once.
+It now waits for the cluster's current version: `test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill` repeats the command.
+
+**Before `tillerkv upgrade` (open).** The same tester found that a leader of 0.3.0 ignores the writer's reports, so the command sees no writer and succeeds. At cluster version 3 a new leader does not know the writers either.
+The leader is the only process that both can reach, since a command has no access to the archive. Failing instead would fail every import into a cluster without an archive.
+`test_import_into_previous_release_waits_for_the_archive` is an expected failure.

@@ -6,8 +6,11 @@
 
 **Cause.** A published input and any row in the prefix counted as a completed import.
 
-**Fix.** Each published part also has a digest of its range. The leader reports a later publication of rows into the same range, and the repetition then fails and changes nothing.
+**Fix.** A system row records the last import of rows into each range. If that is later, the repetition fails and changes nothing.
 
 **Test.** `test_repetition_fails_after_prefix_is_imported_again`.
 
-**Cost and limits.** 9 bytes of the topology for each of at most 4,096 parts. An import into a longer or shorter prefix, and a prefix restore, count like clients' writes: the repetition succeeds.
+**Cost and limits.** One row for each imported prefix. An import into a longer prefix, and a prefix restore, count like clients' writes: the repetition succeeds.
+
+**A shorter prefix.** A tester (model-labelled) found that a later import into a shorter prefix went unnoticed, since only equal ranges were compared. A repetition now reads the record of each shorter prefix too,
+which costs two round trips for each byte of its own: `test_repetition_fails_after_shorter_prefix_is_imported`.

@@ -11,3 +11,7 @@
 **Test.** `test_standby_without_cursor_keeps_commits_of_missing_log_file`.
 
 **Cost.** Such a standby cannot be promoted until a writer has ended the gap.
+
+**A missing row file.** A tester (model-labelled) found that the guard looked only at holes in the log. With the file of an import missing, the reload deleted the only copy of 200 rows.
+The follower now reloads without its cursor only if the archive can restore the last version of its log, whatever the kind of gap. So it also waits for the copy of an import.
+The test is `test_standby_without_cursor_keeps_rows_of_missing_row_file`.

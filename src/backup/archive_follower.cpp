@@ -233,13 +233,15 @@ class Follower {
       return make_error(ErrorCode::unavailable, "the archive cannot restore version {} or a later one",
                         cursor_.version());
     }
-    // Without its cursor, the standby cluster may hold the only copy of the commits that the archive's log lacks.
-    if (const Version version = summary.log_intervals.back().after_version;
+    // Without its cursor, the standby cluster may be at any version of the archive's log. It may then hold the only
+    // copy of what a gap lacks.
+    if (const Version version = summary.log_intervals.back().last_version;
         is_cursor_lost_ && version > summary.intervals.back().max_version) {
-      return make_error(ErrorCode::unavailable,
-                        "a reload could undo commits through version {}, which the archive lacks; let its writer end "
-                        "that gap, or restore into a new cluster",
-                        version);
+      return make_error(
+          ErrorCode::unavailable,
+          "a reload could undo commits through version {}, which the archive cannot restore; let its writer end "
+          "that gap, or restore into a new cluster",
+          version);
     }
     return reload_all_rows(summary.intervals.back());
   }

@@ -131,7 +131,7 @@ Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
   }
 }
 
-Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_forced, const TransferOptions& options) {
+Result<StandbyPosition> promote_standby(const Database& database, bool is_forced, const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
   Result<StandbyPosition> position = read_standby_position(client);
   RETURN_IF_ERROR(position);
@@ -152,13 +152,13 @@ Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_f
                       "`restore --follow` load them again");
   }
   proto::CommitRequest request = create_restore_request(Restore::PROMOTE);
+  // Its presence tells the leader that this command knows of skipped ranges.
+  request.mutable_admin()->mutable_restore()->mutable_cursor();
   request.mutable_admin()->mutable_restore()->set_session_sequence_floor(
       SessionEndTracker(position->cursor.max_session_end()).draw_sequence_floor());
   RETURN_IF_ERROR(client.send_commit(std::move(request)).wait());
   RETURN_IF_ERROR(abort_outdated_job(database, {.job_name = get_standby_job_name()}, options.request_timeout));
-  position = read_standby_position(client);
-  RETURN_IF_ERROR(position);
-  return position->cursor;
+  return read_standby_position(client);
 }
 
 }  // namespace tillerkv

@@ -23,7 +23,8 @@ proto::CursorCondition create_condition(const StandbyPosition& position);
 Result<StandbyPosition> read_standby_position(const client::RawClient& client);
 
 // Waits for the follower to catch up and to refill lost ranges, or if `is_forced` only to cross a gap at which it is
-// waiting. Then fences it, and lets the cluster serve clients. Returns the final cursor. Repeating it changes nothing.
-Result<proto::StandbyCursor> promote_standby(const Database& database, bool is_forced, const TransferOptions& options);
+// waiting. Then fences it, and lets the cluster serve clients. Returns the final position. Repeating it changes
+// nothing.
+Result<StandbyPosition> promote_standby(const Database& database, bool is_forced, const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -47,9 +47,15 @@ Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob 
     input.part = std::move(*stored);
   }
   if (!input.part) co_return input;
-  auto last = co_await read_published_part(client, make_imported_range_key(get_job_range(job)));
-  CO_RETURN_IF_ERROR(last);
-  if (*last && (*last)->version() > input.part->version()) input.replacement_version = (*last)->version();
+  // An import into a shorter prefix has also found this one empty.
+  for (std::size_t length = 0; length <= job.begin().size(); ++length) {
+    const std::string range_key = make_imported_range_key(get_prefix_range(job.begin().substr(0, length)));
+    auto last = co_await read_published_part(client, range_key);
+    CO_RETURN_IF_ERROR(last);
+    if (*last && (*last)->version() > input.part->version()) {
+      input.replacement_version = std::max(input.replacement_version, (*last)->version());
+    }
+  }
   co_return input;
 }
 

@@ -7,7 +7,7 @@ namespace tillerkv {
 
 struct PublishedInput {
   std::optional<proto::PublishedPart> part;  // Absent unless the input was published.
-  Version replacement_version = 0;           // Of the last import of rows into the same range after it, or 0.
+  Version replacement_version = 0;           // Of the last later import of rows into its whole prefix, or 0.
 };
 
 // The state of `client` must be the reply to a QUERY for `job`, of which no attempt is active.

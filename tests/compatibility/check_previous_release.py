@@ -3,6 +3,7 @@
 import json
 import os
 import pathlib
+import resource
 import signal
 import subprocess
 
@@ -84,3 +85,17 @@ def test_restore_in_parts_into_previous_release_needs_no_version(tmp_path):
         wait_for_version(archive_path, json.loads(output)["version"])
         if (process := restore_part("1/2")).returncode != 0:
             raise ChildProcessError(process.stderr)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="its leader ignores the reports of writers")
+def test_import_into_previous_release_waits_for_the_archive(tmp_path):
+    archive_path, input_path = tmp_path / "archive", tmp_path / "rows"
+    input_path.write_text(json.dumps({"key": "p/row", "value": os.urandom(250_000).hex()}))
+    with start_cluster(PREVIOUS_BINARY, tmp_path / "cluster", ["--base-port", find_base_port()]) as cluster:
+        cluster.binary = BINARY
+        with start_archiver(cluster, archive_path) as writer:
+            # The limit lets the writer store the log, and no file of the imported rows.
+            resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
+            command = cluster.build_command("import", "--prefix", "p/", input_path, "--timeout", 10)
+            if subprocess.run(command, timeout=TIMEOUT_SECONDS).returncode == 0:
+                raise LookupError("the archive lacks the imported rows")

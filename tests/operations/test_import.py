@@ -194,6 +194,15 @@ def test_repetition_fails_after_prefix_is_imported_again(cluster, tmp_path, job_
     assert read_prefix(cluster, prefix.encode()) == [(key, b"second")]
 
 
+def test_repetition_fails_after_shorter_prefix_is_imported(cluster, tmp_path):
+    command = ["import", "--prefix", "nested/a/", write_file(tmp_path / "first", [(b"nested/a/row", b"first")])]
+    require_success(cluster, *command)
+    require_success(cluster, "clear", "nested/a/row")
+    path = write_file(tmp_path / "second", [(b"nested/a/row", b"second")])
+    version = require_success(cluster, "import", "--prefix", "nested/", path)["version"]
+    assert f"another import at version {version}" in require_failure(cluster, *command)
+
+
 def test_restored_cluster_recognizes_repeated_import(start_cluster, tmp_path):
     source, target = start_cluster(), start_cluster()
     command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", [(b"gifts/row", b"sword")])]

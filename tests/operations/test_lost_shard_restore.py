@@ -58,8 +58,10 @@ def test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill(start_clu
         # The limit lets the writer store the log, and no file of the refilled rows.
         resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
         lose_shard(source)
-        with run_until_report(source, "waiting until they are archived", "restore", archive, "--lost-shards"):
-            pass
+        # The repetition finds no lost range, and waits too.
+        for _ in range(2):
+            with run_until_report(source, "waiting until they are archived", "restore", archive, "--lost-shards"):
+                pass
         version = require_success(source, "set", "p/later", "value")["version"]
         wait_until(
             lambda: any(line["version"] == version for line in read_lines("history", archive, "--prefix", "p/later")),
@@ -239,6 +241,40 @@ def test_standby_without_cursor_keeps_commits_of_missing_log_file(start_cluster,
     with start_archiver(source, archive), BackgroundCommand(standby, "restore", archive, "--follow"):
         require_success(standby, "promote", "--timeout", 240)
     assert read_rows(standby) == read_rows(source)
+
+
+def test_standby_without_cursor_keeps_rows_of_missing_row_file(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        earlier_paths = set(archive.glob("*.rows"))
+        path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 2, 1_000_000))
+        require_success(source, "import", "--prefix", "p/", path)
+        wait_until_replayed(source, standby)
+    for path in set(archive.glob("*.rows")) - earlier_paths:
+        path.unlink()
+    # The limit lets the writer mark the files, and not copy the rows.
+    command = ["prlimit", "--fsize=200000", *source.build_command("backup", archive, "--continuous")]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as writer:
+        try:
+            assert any("is missing" in line for line in writer.stderr)
+        finally:
+            writer.kill()
+    lose_shard(standby)
+    with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
+        try:
+            assert b"could undo" in next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+        finally:
+            follower.kill()
+
+
+def test_forced_promotion_lists_range_that_standby_cluster_has_lost(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6, *FAST_MOVES), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 2500, 10_000))
+        require_success(source, "import", "--prefix", "p/", path)
+        wait_until_replayed(source, standby)
+    lose_shard(standby, select_shard=find_user_shard)
+    assert require_success(standby, "promote", "--force")["lost_ranges"]
 
 
 def test_repeated_import_does_not_report_success_for_its_lost_range(start_cluster, tmp_path):

@@ -120,7 +120,12 @@ class RestoreCommand {
     const Result<std::vector<RestoredRange>> ranges =
         restore_lost_shards(database, archive_, arguments_.is_forced, options_);
     RETURN_IF_ERROR(ranges);
-    if (!ranges->empty()) RETURN_IF_ERROR(wait_for_archives(database, ranges->back().result.version, options_));
+    // Without a lost range, this may be the repetition of a command that was interrupted during that wait.
+    const Result<Version> version = ranges->empty()
+                                        ? client::RawClient(database, options_.request_timeout).confirm_version().wait()
+                                        : ranges->back().result.version;
+    RETURN_IF_ERROR(version);
+    RETURN_IF_ERROR(wait_for_archives(database, *version, options_));
     Json json = Json::array();
     std::string text = fmt::format("restored {} lost range(s)", ranges->size());
     for (const auto& [range, result, missing_versions] : *ranges) {

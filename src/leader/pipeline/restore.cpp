@@ -27,8 +27,15 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
     next.generation_floor = resolver.get_committed_version();
     return append_state(next);
   };
-  if (restore.step() == Restore::PROMOTE)
-    return state.is_standby ? complete_restore(/*is_standby=*/false) : Result<void>();
+  if (restore.step() == Restore::PROMOTE) {
+    if (!state.is_standby) return {};
+    if (!restore.has_cursor() && replay.get_cursor() && !replay.get_cursor()->skipped_ranges().empty()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "the standby cluster lacks imported ranges, which release 0.3.0 can neither load nor report; "
+                        "run `restore --follow` and `promote` of a later release");
+    }
+    return complete_restore(/*is_standby=*/false);
+  }
   const bool is_same_backup =
       state.backup_id == restore.backup_id() && state.backup_version == restore.backup_version();
   if (state.is_complete) {

@@ -197,6 +197,17 @@ TEST_F(StandbyClusterTest, ReplayIsConditionalOnCursorAndFencedByPromotion) {
   EXPECT_EQ(execute_step(make_replay(kBackupVersion + 2, version)), "invalid_argument");
 }
 
+TEST_F(StandbyClusterTest, EarlierReleaseCannotPromoteWithSkippedRanges) {
+  proto::CommitRequest crossing = make_replay(kBackupVersion, first_version);
+  crossing.mutable_admin()->mutable_restore()->mutable_cursor()->add_skipped_ranges()->set_end("p");
+  ASSERT_EQ(execute_step(crossing), "success");
+  commit_batch();
+  proto::CommitRequest promotion = make_step(Restore::PROMOTE);
+  EXPECT_EQ(execute_step(promotion), "invalid_argument");
+  promotion.mutable_admin()->mutable_restore()->mutable_cursor();
+  EXPECT_EQ(execute_step(promotion), "success");
+}
+
 TEST_F(StandbyClusterTest, PublicationIsConditionalOnCursorAndFencedByPromotion) {
   const auto check_publication = [&](proto::AdminRequest request) {
     request.mutable_import_step()->set_step(proto::ImportRequest::PUBLISH);
