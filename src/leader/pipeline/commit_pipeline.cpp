@@ -67,8 +67,9 @@ CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows,
   }
   // Otherwise even the newest snapshot would conflict with the rolled-back writes.
   needs_batch_ = resolver.has_unsealed_versions();
-  // Also for record_publications, since the previous leader may have ended directly after a publication.
-  schedule_batch();
+  // The previous leader may have ended between a publication and its system rows.
+  Version recorded_version = 0;
+  if (needs_batch_ || !administration.encode_publications(recorded_version).empty()) schedule_batch();
 }
 
 void CommitPipeline::advance_history_time() {
