@@ -123,6 +123,15 @@ TEST_F(CopiedClusterIdTest, EarlierClusterCapturesNoServerWithNameAndAddressOfMe
   expect_separate_clusters({0, 5, 6});
 }
 
+// The node has the input of NodeJoinsDespiteUnrecordedSeed: no seed runs, and a cluster with its ID has drained all of
+// them but one.
+TEST_F(CopiedClusterIdTest, EarlierClusterCapturesNoNodeWithOneUnrecordedSeed) {
+  start_tables({4});
+  run_for(3s);
+  for (const int index : {0, 1}) drain_table(index);
+  expect_separate_clusters({0, 1, 6});
+}
+
 TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeAtKnownAddress) { expect_separate_clusters({4, 5, 6}); }
 
 TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoServerAtDrainedAddress) {
