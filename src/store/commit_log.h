@@ -62,6 +62,9 @@ class FencedLog {
 
   // Whether batches with mutations should wait. The leader polls it for each batch, so it must be cheap.
   virtual bool is_throttled() const { return false; }
+  // Whether all batches should wait until the store has received earlier ones. A commit or a confirmation follows the
+  // end of that state.
+  virtual bool is_backlog_full() const { return false; }
   virtual ApplyState get_apply_state() const { return {}; }
   // True while the store needs a batch now and then, even an empty one, to advance the history time.
   virtual bool needs_history_time() const { return false; }

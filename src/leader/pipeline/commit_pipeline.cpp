@@ -237,6 +237,7 @@ void CommitPipeline::form_batches() {
     // The next batch forms in the next iteration, after this one and the loader's reads were written to the sockets.
     if (has_more || activations_.needs_next_batch()) return schedule_batch();
   }
+  was_backlog_full_ = log_.is_backlog_full();
 }
 
 bool CommitPipeline::can_form_batch() const {
@@ -244,7 +245,7 @@ bool CommitPipeline::can_form_batch() const {
   const bool is_full = waiting_bytes_ >= options_.max_batch_bytes;
   const std::size_t limit = std::min(options_.max_batches_in_flight, append_window_.get_batch_limit());
   const std::size_t full_limit = kFullBatchFactor * std::min(limit, AppendWindow::kMinBatchCount);
-  return !is_stopped_ && batches_.size() < (is_full ? std::max(limit, full_limit) : limit);
+  return !is_stopped_ && !log_.is_backlog_full() && batches_.size() < (is_full ? std::max(limit, full_limit) : limit);
 }
 
 bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
@@ -402,6 +403,7 @@ void CommitPipeline::handle_commit() {
 }
 
 void CommitPipeline::handle_confirmation(std::uint64_t round) {
+  if (std::exchange(was_backlog_full_, false)) schedule_batch();
   while (!validations_.empty() && validations_.front().round <= round) {
     HeldReply& held = validations_.front().held;
     if (held.reply.version <= commit_point_.version) {

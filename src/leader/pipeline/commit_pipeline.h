@@ -102,6 +102,7 @@ class CommitPipeline {
   bool is_stopped_ = false;
   Version recorded_publication_version_ = 0;  // Of the last import that this leader has recorded as system rows.
   bool needs_batch_ = false;
+  bool was_backlog_full_ = false;  // At the end of the last form_batches.
 
   std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.
   std::deque<PendingRequest> queue_;

@@ -27,6 +27,7 @@ class QuorumLog : public FencedLog {
   void set_standbys(std::vector<std::string> addresses) override { writer_->set_standbys(std::move(addresses)); }
   void set_scheduling_delay(Duration delay) override { writer_->set_scheduling_delay(delay); }
   bool is_throttled() const override;
+  bool is_backlog_full() const override { return writer_->is_backlog_full(); }
   ApplyState get_apply_state() const override;
   bool needs_history_time() const override { return manager_ && manager_->get_summary()->needs_history_time; }
   std::optional<WriteFailure> find_write_failure() const override;

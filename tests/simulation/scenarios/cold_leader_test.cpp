@@ -1,6 +1,4 @@
 // A leader that has cached no client row, because its predecessor failed together with both standbys.
-#include <gtest/gtest-spi.h>
-
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/owner_lease_fixture.h"
 
@@ -99,8 +97,8 @@ TEST_F(ColdLeaderTest, TakeoverIsPromptWhileCommitsSaturateLeader) {
   EXPECT_LT(takeover_ms, 10'000);
 }
 
-// Expected to fail: each step of a takeover, such as a listing of the leases, waits for the appends in flight.
-TEST_F(ColdLeaderTest, ExpectedFailureBacklogOfCommitsWaitsOutsideLog) {
+// Each step of a takeover, such as a listing of the leases, waits for the appends in flight.
+TEST_F(ColdLeaderTest, BacklogOfCommitsWaitsOutsideLog) {
   constexpr int kCommitCount = 1500;
   start_nodes();
   const Engine& engine = start_engine(get_follower());
@@ -117,7 +115,7 @@ TEST_F(ColdLeaderTest, ExpectedFailureBacklogOfCommitsWaitsOutsideLog) {
 
   EXPECT_EQ(count_live_leases(engine), 1);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_milliseconds(get_time() - start_time), 1500), "start_time");
+  EXPECT_LT(to_milliseconds(get_time() - start_time), 1500);
   for (Future<Version>& commit : commits) require_value(wait_for(std::move(commit)));
 }
 

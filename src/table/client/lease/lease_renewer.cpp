@@ -18,9 +18,11 @@ Duration LeaseRenewer::get_reply_timeout() const {
   return std::max(options_.lease_duration + discovery_.get_lease_extension(), 2 * election_round_trip_);
 }
 
+Duration LeaseRenewer::get_max_silence() const { return kMaxTimeoutsWithoutQuorum * get_reply_timeout(); }
+
 bool LeaseRenewer::count_tick() {
   const auto silent_tick_count = static_cast<std::int64_t>(++tick_count_ - contact_tick_);
-  return silent_tick_count * get_tick_interval() <= kMaxTimeoutsWithoutQuorum * get_reply_timeout();
+  return silent_tick_count * get_tick_interval() <= get_max_silence();
 }
 
 bool LeaseRenewer::has_run_for_lease_duration() const { return tick_count_ >= kHeartbeatsPerLease; }

@@ -40,7 +40,9 @@ class LeaseRenewer {
   Duration get_tick_interval() const;
   // For how long a reply may take: the lease duration, unless the links to the replicas have proved to be slower.
   Duration get_reply_timeout() const;
-  // Counts one tick. Returns false if no quorum has replied for so long that the writer must give up.
+  // After this long without a reply from a quorum, the writer must give up.
+  Duration get_max_silence() const;
+  // Counts one tick. Returns false if no quorum has replied for get_max_silence().
   bool count_tick();
   // Call it once per tick.
   void start_periodic_round();

@@ -81,6 +81,7 @@ void LogWriter::append_topology_record(proto::Topology topology, RecordHeader he
 void LogWriter::append_record(LogRecordPtr record) {
   replicator_.record_append(record->get_bytes().size());
   pacer_.record_append(record->get_bytes().size());
+  backlog_.record_append(record->get_header().index, record->get_bytes().size());
   log_.append_record(std::move(record));
   schedule_flush();
 }
@@ -133,6 +134,7 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   replicator_.skip_relayed_records(progress);
   if (reply.has_gap()) replicator_.handle_gap(progress);
   if (renewer_.update_confirmation()) event_timer_->start(Duration::zero());
+  update_backlog();
   update_commit();
   if (auto topology = membership_.start_disk_binding()) append_topology(std::move(*topology));
   if (failure_reason_.empty()) start_verifications();
@@ -143,6 +145,13 @@ void LogWriter::start_verifications() {
   for (auto& [name, progress] : membership_.get_replicas()) {
     if (membership_.start_verification(progress)) renewer_.send_heartbeat(name, progress);
   }
+}
+
+void LogWriter::update_backlog() {
+  const std::uint64_t index = membership_.find_quorum_value([](const ReplicaProgress& progress) {
+    return progress.is_counted() ? std::max(progress.received_index, progress.durable_index) : 0;
+  });
+  backlog_.record_receipt(index, renewer_.get_max_silence(), loop_.get_time());
 }
 
 void LogWriter::update_commit() {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "table/client/lease/append_backlog.h"
 #include "table/client/lease/log_replicator.h"
 #include "table/client/log_control.h"
 #include "table/client/store_options.h"
@@ -39,6 +40,7 @@ class LogWriter : public LogControl {
   // True if a later epoch has deposed this writer before its lease could have expired.
   bool is_wrongly_suspected() const { return is_wrongly_suspected_; }
   std::uint64_t get_uncommitted_bytes() const { return log_.get_uncommitted_bytes(); }
+  bool is_backlog_full() const { return backlog_.is_full(); }
   const CommitPacer& get_pacer() const { return pacer_.get_commit_pacer(); }
 
   const TopologyPtr& get_topology() const override { return membership_.get_topology(); }
@@ -63,6 +65,7 @@ class LogWriter : public LogControl {
   void schedule_flush();
   void flush_messages();
   void start_verifications();
+  void update_backlog();
   void update_commit();
   bool is_epoch_start_overdue() const;
   void handle_tick();
@@ -79,6 +82,7 @@ class LogWriter : public LogControl {
   LeaseRenewer renewer_;
   ReplicationPacer pacer_;
   LogReplicator replicator_;
+  AppendBacklog backlog_;
 
   GcState gc_state_;
   Duration disk_timeout_;
