@@ -28,6 +28,8 @@ class Candidacy : private Lease::Holder {
 
   // Releases the lease to `successor` once the batches in flight are committed, or after a short timeout.
   void hand_over_lease(std::string successor);
+  // Requires get_log().
+  bool is_epoch_start_committed() const;
   bool is_handing_over() const;
   // The node starts no election within `delay`.
   void defer_election(Duration delay);
@@ -72,7 +74,6 @@ class Candidacy : private Lease::Holder {
   }
   bool is_standby() const;
   bool has_lease_holder() const;
-  bool is_epoch_start_committed() const;
 
   void handle_view_change();
   void update_following();

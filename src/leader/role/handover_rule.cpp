@@ -91,7 +91,9 @@ bool is_clearly_longer(std::uint64_t left_us, std::uint64_t right_us) {
   return left_us >= std::max(kSlowLatencyUs, kSlowLatencyRatio * right_us);
 }
 
-Comparison compare_delay(const LeaderHealth& leader, const proto::PeerReport* node) {
+Comparison compare_delay(const LeaderHealth& leader, const proto::PeerReport* node, const Handover& previous) {
+  // The transfer of the adopted records delays the pings of every leader, and each handover starts it again.
+  if (leader.is_completing_takeover && previous.criterion() == Handover::DELAY) return std::nullopt;
   if (!node || !node->has_conflict_floor() || node->is_lagging()) return std::nullopt;
   // The leader's link is full, although the log has been written faster, and this node has not failed at that.
   if (is_clearly_longer(leader.report.queued_store_latency_us(), node->queued_store_latency_us()) &&
@@ -127,7 +129,7 @@ Advantages find_better_nodes(const LeaderHealth& leader, const PeerReports& repo
           std::pair(Handover::CLIENT_ROWS, compare_client_rows(leader, node)),
           std::pair(Handover::APPLIED_ROWS, compare_applied_rows(leader, node, previous)),
           std::pair(Handover::REACH, compare_reach(leader, node)),
-          std::pair(Handover::DELAY, compare_delay(leader, node))}) {
+          std::pair(Handover::DELAY, compare_delay(leader, node, previous))}) {
       if (!difference) continue;
       if (!difference->is_better) return;
       const Advantage advantage{difference->confirmation, std::ranges::find(standbys, address) - standbys.begin(),

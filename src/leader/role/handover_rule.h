@@ -14,7 +14,8 @@ namespace tillerkv {
 struct LeaderHealth {
   proto::PeerReport report;  // As it would report it to another leader.
   bool may_other_node_write = false;
-  std::string unreadable_key;  // Of a client row; empty if there is none.
+  bool is_completing_takeover = false;  // Its `epoch_start` is not committed yet.
+  std::string unreadable_key;           // Of a client row; empty if there is none.
   ApplyState apply_state;
 
   // The nodes that the store lists, but that this leader does not reach in both directions; and the number of the

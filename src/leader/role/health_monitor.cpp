@@ -98,6 +98,7 @@ LeaderHealth HealthMonitor::measure_leader_health() const {
   LeaderHealth health{
       .report = create_report(),
       .may_other_node_write = store_.get_lease().measure_access().may_other_node_write,
+      .is_completing_takeover = !candidacy_.is_epoch_start_committed(),
       .unreadable_key = candidacy_.get_pipeline()->get_unreadable_key(),
       .apply_state = candidacy_.get_log()->get_apply_state(),
       .replies_per_second = static_cast<double>(newest.reply_count - oldest.reply_count) / seconds,

@@ -57,5 +57,10 @@ TEST_F(SlowFetchTest, TransferOutlastsEveryTimeoutOfElection) {
   expect_commit_within(40s);
 }
 
+TEST_F(SlowFetchTest, StandbysDoNotKeepHandingOverDuringTransfer) {
+  start_election_with_lagging_voter(12s, /*has_standbys=*/true);
+  expect_commit_within(40s);
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation
