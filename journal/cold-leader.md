@@ -58,4 +58,4 @@ At 0.4.0, on one 32-core machine at a load average of 130 to 190, `bench.failove
 With 10 nodes, 200,000 actors and 10,000 commits/s, six takeovers took 3.2 to 9.6 s, against 2.7 to 8.4 s for 0.3.0 in alternating runs. With 16 nodes, 400,000 actors
 and 15,000 commits/s, which exceeded that machine before the faults, four took 6.2 to 25.0 s. No call failed, no healthy lease ended, and the data passed verification.
 
-[The fix](bugs/saturated-leader-delays-takeover.md) gives overdue claims half of the capacity. Each step [still waits for the appends in flight](bugs/takeover-waits-for-appends-in-flight.md).
+[The fix](bugs/saturated-leader-delays-takeover.md) gives overdue claims half of the capacity. Each step waits for the appends in flight, [which are bounded](bugs/takeover-waits-for-appends-in-flight.md).

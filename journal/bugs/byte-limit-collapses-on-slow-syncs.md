@@ -5,4 +5,4 @@
 - **Cause:** The leader had in flight at most 256 KiB plus what the log had committed in 200 ms or one round trip. By reading, that limit grew by only 256 KiB in each slow round trip, and a longer one reset it.
 - **Fix:** The limit is removed.
 - **Test:** `ColdLeaderTest.BurstOfCommitsNeedsFewSlowSyncs`. With the limit, its commits time out.
-- **Cost:** A takeover again [waits for the appends in flight](takeover-waits-for-appends-in-flight.md).
+- **Cost:** A takeover again waited for the appends in flight, until [a limit that ignores syncs](takeover-waits-for-appends-in-flight.md) followed.

@@ -13,10 +13,13 @@ A model acting as tester found it on real processes (model-labelled). With syncs
 
 **Open.** In the simulator, 6 of 40 such commits take 6 or 9 s. A log replica saves its state after each topology, and once in 20 syncs,
 so that old copies and forks are detected; records wait for that. Skipping the save after topologies that change only an outage left 4
-of 40 slow, and made the saved commit point older, so it was not kept. A fix needs state writes that are concurrent with appends.
+of 40 slow, and made the saved commit point older, so it was not kept.
 `SlowSyncTest.EachCommitTakesOneSyncWhileLogMemberIsDown` is expected to fail.
 
 Appending each outage record together with the next batch was considered, and not built. It would help only a client that never pauses: any
 other commit still arrives during a sync or a save of the commit point.
 
-This breaks no promise: no document bounds a commit by one sync, and every commit succeeds. Concurrent state writes were not attempted, because the detection of old disk copies depends on their order with the appends.
+Concurrent state writes cannot be enough. An experiment omitted all saves of the state, which is their best case, and 3 of 40 commits were still slow. The outage records are in the log
+themselves, and a commit that arrives during the sync of one needs a second sync. Without those records, [each election restarts the outage](elections-restart-outage.md).
+
+This breaks no promise: no document bounds a commit by one sync, and every commit succeeds.

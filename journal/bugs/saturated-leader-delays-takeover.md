@@ -5,7 +5,7 @@
 - **Cause:** Claims always yielded to commits. They had a fifth of the requests in flight and of the leader's decisions, and far less of its bytes.
   If the log was the bottleneck, the leader also kept up to 8 MiB in flight there. Each step of a takeover waited for all of it: the end of the lease, two listings, and each round of claims.
 - **Fix:** An opening that has waited 250 ms is overdue. Its client then raises its window to its share of 16,384, which equals the credits of commits, and the leader gives openings half of its decisions and bytes.
-  A limit on the bytes in flight [was removed again](takeover-waits-for-appends-in-flight.md), so each step still waits for them.
+  A first limit on the bytes in flight was removed again, and [another one](takeover-waits-for-appends-in-flight.md) has replaced it.
 - **Test:** `TakeoverIsPromptWhileCommitsSaturateLeader` and `OverdueOpeningsGetHalfOfDecisionsOrBytes`.
 - **Cost:** During a takeover on a saturated cluster, commits keep half of the capacity instead of four fifths. That was not measured.
 

@@ -56,7 +56,7 @@ No find loses an acknowledged commit. Each showed in 3 of 3 runs, and each contr
 | Cancelling asyncio's `consume` strands a claim; threads get a false `StopIteration`; a repeated read-only commit loses its reads; a waiting caller-owned commit is aborted by an earlier one; a Go handler's panic; a cancelled `GetOutcome`; a watch from before a refill. | The code or the changelog has a fix for each. They were not run again. |
 | `consume` ends with `out_of_space`. | Not seen in 15 periods of full disks. |
 | `get_outcome` could take `range_lost` for "not committed" (new). | Refuted by reading: the leader answers `unavailable`. |
-| An old session's acknowledgement writes a deleted client's ID. | Open. By reading, it needs many separate unknown outcomes after the session's last commit. `scan` shows no system rows. |
+| An old session's acknowledgement writes a deleted client's ID. | [Fixed later](../bugs/acknowledgement-restores-deleted-id.md). It needs many separate unknown outcomes after the session's last commit. `scan` shows no system rows. |
 
 ## Leads left
 
