@@ -7,5 +7,6 @@
   The leader ends it once that node has disconnected. The release is the request that clients have always sent, so the protocol is unchanged.
 - **Tests:** `ReservationEndsWithConnectionOfOwner`, `ReservationEndsWhileOwnerIsSilent` and `ReservationEndsIfOwnerDiesWithItsNode`; `ReservationOfIdleOwnerLasts` is their control.
   Two older tests made their reservations on a connection that closed at once. They now keep it open.
+- **On real processes:** Behind a reservation of 12.5 s, a writer waited 0.2 s after a kill of the owner and 2.2 s after its pause. Before the fix, it waited 6.1 and 12.5 s. One run each.
 - **Cost:** A living client that changes its node, or whose node fails, loses its reservation, and so one attempt. Not measured.
 - **Limit:** A node forgets a commit after 10 s. If a dead client's commit is held for longer than that and then gets a reservation, that reservation lasts for its whole duration.

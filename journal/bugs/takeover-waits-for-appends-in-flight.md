@@ -7,7 +7,8 @@
 - **Fix:** The leader forms no batch while the bytes that no quorum has *received* exceed 512 KiB plus what one has received in two reply timeouts, by default 600 ms. Replies to heartbeats report that without a sync.
   A leader gives up after that time anyway, so the limit doubles in each round trip until the link is full. The listing now takes 1.3 s.
 - **Tests:** `ColdLeaderTest.BacklogOfCommitsWaitsOutsideLog`, and `BurstOfCommitsNeedsFewSlowSyncs` against the first attempt's defect.
-- **Cost:** A burst after a light load needs about three more round trips. Throughput on real machines was not measured.
+- **Cost:** A burst after a light load needs about three more round trips. On real processes on one overloaded machine, in nine alternating runs, 300 commits of 200 kB took a median of 0.47 s instead of 0.56 s,
+  and 8 commits of 9 MB 0.82 s instead of 0.73 s. The runs varied by a factor of three. Separate machines were not measured.
 
 These are the durations of 200 simultaneous commits of 200 kB in the simulator, one run each.
 
