@@ -584,3 +584,16 @@ The machine had a load of over 100. Each failure was in a test, whose replacemen
 
 The next run, at 31df49d9, failed `test_lease_of_a_cancelled_call_ends`, which no second model has checked. It expects the lease of a cancelled `open_lease` to open and end.
 By reading, a call that is cancelled before the client's thread has sent it now opens none, which is right. The test first lets a later call time out on that thread. Its assertion is unchanged, and it passed 240 runs on one core.
+
+## Failures of repeated runs at d84e89ae
+
+These findings are model-labelled. The machine had a load of 100 to 300. Besides plain repetitions, the tests ran with random threads suspended
+for up to 1.5 s, with delays in the event loops of clients, nodes or one table server, with slow syncs and process starts, and with pauses between the
+lines of a test.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_model_log_damage.py`, and any test that restarts a server | [A reused process ID](bugs/test-harness-reused-process-id.md) | The harness also compares the start time |
+| `test_replacing_three_disks_in_turn_keeps_every_row` | Each copy included every version of the padding that trims the log: 71 MiB instead of 7 MiB, or 36 s of the 60 s, and more if the trimming lagged. Twice, 65 rounds of a write and a `status` took over 60 s | The old versions expire first, and a round has 8 writes. It takes 18 s instead of 115 s. With a gate that returns early, it still fails |
+| `test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology` | With pauses between its lines, it spun forever, by inspection at the end of a stream: it replayed a connection that had no request | It replays the first connection with a request, and fails at the end of the stream |
+| `test_competing_consumers_apply_each_message_once_across_a_failover` | Not proven. Twice its 600 commits took over 60 s instead of 3 s, and consumers were still handling messages. The test above was over 10 times slower than usual in both runs. 12 runs with suspended threads took 59 s together | Its poll reads one row instead of the whole queue |

@@ -216,7 +216,7 @@ def test_competing_consumers_apply_each_message_once_across_a_failover(connect, 
         executor.submit(connect(disposable_cluster.addresses).consume, b"mail", log_message)
     wait_for_value(db, b"010")
     disposable_cluster.send_signal([leader_address], signal.SIGKILL)
-    wait_until(lambda: not db.snapshot().get_range(b"mail", b"maim"), "an empty queue")
+    wait_until(lambda: not db.snapshot().get_range(b"mail", b"maim", 1), "an empty queue")
     assert sorted(read_log(db)) == values
 
 

@@ -67,6 +67,7 @@ def run_extra_table(cluster, name, index):
 @pytest.mark.parametrize("gate", ["wait", "readiness"])
 def test_replacing_three_disks_in_turn_keeps_every_row(start_cluster, gate):
     table_options = ("--write-buffer-mib=4", "--copy-mib-per-second=2", "--log-retention-mib=1")
+    table_options += ("--version-retention=1",)
     cluster = start_cluster("--metrics", *(f"--table-arg={option}" for option in table_options))
     rows = {b"row/%02d" % index: os.urandom(MEBIBYTE // 4) for index in range(24)}
     with tillerkv.connect(cluster.addresses) as db:
@@ -75,11 +76,24 @@ def test_replacing_three_disks_in_turn_keeps_every_row(start_cluster, gate):
 
         # The rows must leave the log, so that an empty disk can get them only by a slow copy.
         def write_and_check_trimming():
-            db.run(lambda transaction: transaction.set(b"padding", bytes(MEBIBYTE)), timeout=60)
-            return all(table["base_index"] > last_index for table in cluster.get_status()["tables"])
+            for _ in range(8):
+                db.run(lambda transaction: transaction.set(b"padding", bytes(MEBIBYTE)), timeout=60)
+            return min(list_indexes("base_index")) > last_index
 
-        last_index = max(table["last_index"] for table in cluster.get_status()["tables"])
+        def list_indexes(field):
+            return [table.get(field, 0) for table in cluster.get_status()["tables"]] or [0]
+
+        last_index = max(wait_until(lambda: all(indexes := list_indexes("last_index")) and indexes, "a status"))
         wait_until(write_and_check_trimming, "a trimmed log")
+
+        # A copy would include each retained version of the padding, and their number has no bound.
+        def write_and_check_expiry():
+            db.run(lambda transaction: transaction.set(b"clock", b""), timeout=60)
+            horizons = [get_metrics(table)["tillerkv_shard_horizon_version"] for table in cluster.tables]
+            return min(horizons) >= padding_version
+
+        padding_version = db.begin().commit(timeout=60)
+        wait_until(write_and_check_expiry, "the expiry of the padding's earlier versions")
         for table in cluster.tables:
             replace_disk(table)
             if gate == "wait":
