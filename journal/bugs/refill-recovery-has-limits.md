@@ -18,6 +18,9 @@
 **Tests.** `SlowRefillTest`: `ReplaysWritesInPartsAcrossRestarts` and `ContinuesNoReplayWithoutItsStoredIndex` use parts of 64 bytes. No test writes 1 GiB.
 `SurvivesLossOfFirstRecoveredDisk` fails without the second fix.
 
+On real processes, 0.3.0 left a refill missing and skipped 1.15 GB of writes. On an overloaded machine, all rows were right 14 s and 24 s after `tillerkv upgrade` in two runs. A third was
+still replaying when its script gave up after 40 s.
+
 **Found in the review** by a model acting as tester, on real processes (model-labelled). The first version wrote parts at any cluster version, so a rollback of all replicas during the replay
 left the shard unreadable for good (`WritesNoPartWhileRollbackIsPossible`).
 
