@@ -349,10 +349,12 @@ async def exit_during_child_task(db, form, start_child):
     async def write(tx):
         async with asyncio.TaskGroup() as group:
             child = (group if form == "group" else asyncio).create_task(start_child(tx))
-            await asyncio.sleep(0)
+            for _ in range(3):
+                await asyncio.sleep(0)
             has_started.set()
             await read_until_shutdown(tx)
-        await asyncio.wait([child])
+        if form == "wait":
+            await asyncio.wait([child])
         tx.set(b"gold", b"1")
 
     has_started = asyncio.Event()
@@ -370,6 +372,20 @@ async def exit_during_wait(db, wait):
     has_started, earlier_task = asyncio.Event(), asyncio.create_task(asyncio.sleep(3600))
     asyncio.create_task(db.run(write))
     await has_started.wait()
+
+async def await_in_group(tx, task):
+    async def await_task():
+        await task
+
+    async with asyncio.TaskGroup() as group:
+        child = group.create_task(await_task())
+        while not child.done():
+            await tx.get(b"other")
+
+async def sleep_after_cancellation():
+    asyncio.current_task().cancel()
+    await suppress_cancellation(None)
+    await asyncio.sleep(3600)
 
 async def exit_during_producer(db):
     async def produce_items(items):
@@ -540,10 +556,11 @@ def test_end_of_asyncio_run_commits_beside_harmless_task(db, shared_cluster, sta
     [
         ("asyncio.sleep(3600)", None),
         ("suppress_cancellation(None)", None),
+        ("sleep_after_cancellation()", None),
         ("read_and_await(tx, asyncio.create_task(asyncio.sleep(3600)))", None),
         ("read_until_shutdown(tx)", b"1"),
     ],
-    ids=["sleeping", "suppressing", "reading_and_awaiting", "reading"],
+    ids=["sleeping", "suppressing", "cancelled_earlier", "reading_and_awaiting", "reading"],
 )
 def test_end_of_asyncio_run_commits_only_if_child_tasks_complete(db, shared_cluster, form, child, expected):
     statement = f"await exit_during_child_task(db, {form!r}, lambda tx: {child})"
@@ -558,8 +575,9 @@ def test_end_of_asyncio_run_commits_only_if_child_tasks_complete(db, shared_clus
         ("await exit_during_wait(db, lambda tx, task: asyncio.gather(task, return_exceptions=True))", None),
         ("await exit_during_wait(db, lambda tx, task: asyncio.gather(tx.get(b'a'), tx.get(b'b')))", b"1"),
         ("await exit_during_producer(db)", None),
+        ("await exit_during_wait(db, await_in_group)", None),
     ],
-    ids=["wait", "gather", "reads", "producer"],
+    ids=["wait", "gather", "reads", "producer", "late_child"],
 )
 def test_end_of_asyncio_run_commits_no_function_that_depends_on_a_task(db, shared_cluster, statement, expected):
     result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))

@@ -707,3 +707,15 @@ def test_refusal_for_a_live_holder_causes_no_visit_of_the_heap(db, shared_cluste
         with unittest.mock.patch.object(gc, "collect", wraps=gc.collect) as collect:
             assert_is_refused(db, shared_cluster, start_call)
     assert get_referrers.call_count == 0 and unittest.mock.call(2) not in collect.call_args_list
+
+
+@pytest.mark.parametrize("start_call", CALLS)
+def test_unreachable_old_future_with_a_callback_holds_no_transaction(db, shared_cluster, start_call):
+    async def write_key(tx):
+        tx.set(b"debit", b"")
+        future = asyncio.get_running_loop().create_future()
+        future.add_done_callback(functools.partial(print, tx, future))
+        gc.collect()
+
+    run_with_database(shared_cluster, lambda database: start_call(database, write_key))
+    assert db.snapshot().get(b"debit") is not None

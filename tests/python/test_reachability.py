@@ -1,6 +1,7 @@
 """The commit is refused if the transaction is still reachable when its function or `async with` block ends."""
 
 import asyncio
+import collections
 import concurrent.futures
 import contextlib
 import contextvars
@@ -17,6 +18,7 @@ import pytest
 
 import tillerkv
 import tillerkv.aio
+from tillerkv._forward_search import find_reachable_objects
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -480,3 +482,8 @@ def test_copy_of_handle_counts_as_reference(db):
     with pytest.raises(tillerkv.Error, match="weakref.proxy"):
         db.run(lambda tx: (tx.set(b"debit", b"1"), copies.append(copy.copy(tx))))
     assert db.snapshot().get(b"debit") is None
+
+
+def test_forward_search_expands_no_large_container():
+    cache = collections.OrderedDict((index, []) for index in range(10_000))
+    assert list(find_reachable_objects([[cache]]).values()) == [cache]

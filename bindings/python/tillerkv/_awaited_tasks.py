@@ -21,7 +21,7 @@ def watch_awaited_tasks(task: Any, is_running: Callable[[], bool], cancelled_tas
             return
         waiter = task._fut_waiter
         coroutines = [value for value in _list_await_chain(task) if _is_asyncio_coroutine(value)]
-        objects = [*find_reachable_objects(coroutines)[0].values(), *getattr(waiter, "_children", ())]
+        objects = [*find_reachable_objects(coroutines).values(), *getattr(waiter, "_children", ())]
         cancelled_tasks.update(value for value in objects if isinstance(value, asyncio.Task) and value.cancelling())
         cancelled_tasks.discard(task)
         # Either callback follows the next step of `task`.

@@ -8,8 +8,8 @@ from collections.abc import Iterable
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
-_MAX_OBJECT_COUNT = 4000
-_CONTAINER_TYPES = (list, tuple, dict, set, frozenset, collections.deque)
+_MAX_REFERENCE_COUNT = 4000
+_CONTAINER_TYPES: tuple[Any, ...] = (list, tuple, dict, set, frozenset, collections.deque)
 # These lead to most of the heap, or may be inert; see `_inert_objects`.
 _OPAQUE_TYPES = (
     FrameType,
@@ -23,24 +23,27 @@ _OPAQUE_TYPES = (
 )
 
 
-def find_reachable_objects(roots: list[Any], excluded_objects: Iterable[object] = ()) -> tuple[dict[int, Any], bool]:
-    """Returns them by ID, and False if a size limit has omitted some. Does not search inside `excluded_objects`."""
+def find_reachable_objects(roots: list[Any], excluded_objects: Iterable[object] = ()) -> dict[int, Any]:
+    """Returns the nearest ones by ID. Does not search inside `excluded_objects`."""
     known_ids = {*map(id, roots), *map(id, excluded_objects)}
-    objects_by_id, owners, is_complete = dict[int, Any](), roots, True
-    while owners:
-        referents = {id(value): value for owner in owners for value in _list_referents(owner)}
-        objects_by_id.update(referents)
-        if len(objects_by_id) > _MAX_OBJECT_COUNT:
-            return objects_by_id, False
-        values = [referents[value_id] for value_id in referents.keys() - known_ids]
-        known_ids.update(referents)
-        is_complete = is_complete and not any(map(_is_large, values))
-        owners = [value for value in values if not issubclass(type(value), _OPAQUE_TYPES) and not _is_large(value)]
-    return objects_by_id, is_complete
+    objects_by_id: dict[int, Any] = {}
+    owners, reference_count = collections.deque(roots), 0
+    while owners and reference_count < _MAX_REFERENCE_COUNT:
+        referents = _list_referents(owners.popleft())
+        reference_count += len(referents)
+        for value in referents:
+            objects_by_id[id(value)] = value
+            if id(value) not in known_ids and not issubclass(type(value), _OPAQUE_TYPES) and not _is_large(value):
+                owners.append(value)
+            known_ids.add(id(value))
+    return objects_by_id
 
 
 def _is_large(value: Any) -> bool:
-    return type(value) in _CONTAINER_TYPES and len(value) > _MAX_OBJECT_COUNT
+    """Calls no method of a subclass."""
+    return issubclass(type(value), _CONTAINER_TYPES) and any(
+        issubclass(type(value), base) and base.__len__(value) > _MAX_REFERENCE_COUNT for base in _CONTAINER_TYPES
+    )
 
 
 def _list_referents(owner: Any) -> list[object]:

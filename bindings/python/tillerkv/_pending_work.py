@@ -22,7 +22,7 @@ from types import CellType, CoroutineType, FrameType, FunctionType, MethodType, 
 from typing import Any
 
 from . import _native, _reachability
-from ._call_order import sleep_in_call
+from ._call_order import CallWait, sleep_in_call
 from ._common import PENDING_WORK_REASON, TransactionBase
 from ._forward_search import find_reachable_objects
 from ._interruption import is_runner_closing
@@ -40,7 +40,7 @@ _CODE_TYPES = (CoroutineType, FunctionType, MethodType, functools.partial)
 # Every task and timer inherits a context, and a frame object is only the record of a traceback.
 _OPAQUE_TYPES = (contextvars.Context, FrameType, asyncio.Future, asyncio.AbstractEventLoop, ModuleType, type)
 # Two tasks that reach one of these can exchange results. A queue and an event each contain a deque.
-_MUTABLE_TYPES = (list, dict, set, bytearray, collections.deque, CellType, asyncio.Future)
+_MUTABLE_TYPES = (list, dict, set, bytearray, collections.deque, CellType)
 
 _current_scopes: contextvars.ContextVar[tuple["_Marker", ...]] = contextvars.ContextVar("tillerkv_scopes", default=())
 _open_scopes: "set[weakref.ref[_Marker]]" = set()
@@ -145,20 +145,26 @@ class WorkScope:
 
     def record_shutdown(self, transaction: TransactionBase, children: list[Any]) -> None:
         """Call this before a shutdown cancels `children`, the tasks of this scope."""
-        work = [value for value in self._list_work() if _is_pending(value) and not _may_be_ready(value)]
-        self._has_interrupted_holder = _is_held_by(transaction, itertools.filterfalse(is_cancelling, work))
-        owner = self._task() if self._task else None
-        chains = [value for task in (owner, *children) for value in _reachability._list_await_chain(task)]
-        reachable_objects, is_complete = find_reachable_objects(chains, [transaction])
-        owner_objects = find_reachable_objects(_reachability._list_await_chain(owner), [transaction])[0]
+        if getattr(transaction, "_run_call", None) is None:
+            work = [value for value in self._list_work() if _is_pending(value) and not _may_be_ready(value)]
+            self._has_interrupted_holder = _is_held_by(transaction, itertools.filterfalse(is_cancelling, work))
+            return
+
+        @functools.cache
+        def find_owner_containers() -> set[int]:
+            return _find_container_ids(self._task() if self._task else None, transaction)
 
         def is_observed(task: Any) -> bool:
-            if not is_complete or getattr(task, "_callbacks", True) or id(task) in reachable_objects:
+            if getattr(task, "_callbacks", True) or isinstance(getattr(task, "_fut_waiter", None), CallWait):
                 return True
-            task_objects = find_reachable_objects(_reachability._list_await_chain(task), [transaction])[0]
-            return any(type(task_objects[key]) in _MUTABLE_TYPES for key in task_objects.keys() & owner_objects.keys())
+            container_ids = _find_container_ids(task, transaction)
+            return bool(container_ids) and not container_ids.isdisjoint(find_owner_containers())
 
         self.interrupted_tasks = list(filter(is_observed, children))
+
+    def is_tracked(self) -> bool:
+        """False if newer scopes have displaced this one from the current context."""
+        return self._marker() in _current_scopes.get()
 
     def _remove_marker(self) -> bool:
         """Returns False after the first call, and in another task, for which the work may be waiting."""
@@ -207,6 +213,16 @@ def _remove_markers_if_ended(task: Any) -> None:
             contexts[context_id].run(_current_scopes.set, ())
 
 
+def _find_container_ids(task: Any, transaction: TransactionBase) -> set[int]:
+    objects = find_reachable_objects(_reachability._list_await_chain(task), [transaction])
+    return {object_id for object_id, value in objects.items() if issubclass(type(value), _MUTABLE_TYPES)}
+
+
+def list_open_transactions() -> list[Any]:
+    """Returns those whose scopes contain the current context."""
+    return [marker.transaction() for marker in _current_scopes.get() if _is_open(marker)]
+
+
 def interrupt_scopes(tasks: set[Any]) -> set[Any]:
     """Call this before a shutdown cancels `tasks`. Returns those that have begun or used an uncommitted transaction."""
     owners: set[Any] = set()
@@ -215,7 +231,7 @@ def interrupt_scopes(tasks: set[Any]) -> set[Any]:
         for marker in filter(_is_open, _list_markers(task)):
             if marker.scope._task is weakref.ref(task):
                 owners.add(task)
-            elif not is_cancelling(task):
+            else:
                 children_by_marker[marker].append(task)
     for marker, children in children_by_marker.items():
         if (transaction := marker.transaction()) is not None:
@@ -250,7 +266,9 @@ def _record_promoted_work(phase: str, info: dict[str, int]) -> None:
         return
     unowned: set[weakref.ref[Any]] = set()
     for work in _list_young_work():
-        sets = [marker.promoted_work for marker in _list_markers(work)] if _list_contexts(work) else [unowned]
+        sets = [marker.promoted_work for marker in _list_markers(work)]
+        if not _list_contexts(work) and not (isinstance(work, asyncio.Future) and work.done()):
+            sets = [unowned]
         for references in sets:
             references.add(_WorkReference(work, references.discard))
     _unowned_work = list(filter(operator.itemgetter(1), [*_unowned_work, (next(_positions), unowned)]))
@@ -263,6 +281,10 @@ def _is_pending(work: Any) -> bool:
     if isinstance(work, asyncio.Future):
         return not work.done()
     return not work.cancelled()
+
+
+def _is_plain_future(work: Any) -> bool:
+    return isinstance(work, asyncio.Future) and not isinstance(work, asyncio.Task)
 
 
 def is_cancelling(work: Any) -> bool:
@@ -379,12 +401,13 @@ async def await_release(
     def list_roots() -> list[object]:
         return _reachability._list_await_chain(task) + list_references({*exempt_tasks, *list_completed_tasks()})
 
-    work_references = list(map(_WorkReference, work))
+    # Unlike a task or a timer, a plain future may be garbage.
+    work_references = [_WorkReference(value) for value in work if not _is_plain_future(value)]
 
     def has_live_holder() -> bool:
         live_work = filter(_is_pending, filter(None, (work_reference() for work_reference in work_references)))
         roots = [function, *itertools.filterfalse(_may_be_ready, live_work)]
-        return id(reference()) in find_reachable_objects(roots, list_roots())[0]
+        return id(reference()) in find_reachable_objects(roots, list_roots())
 
     # `wait_for` leaves them in a reference cycle, which may have reached the oldest generation.
     frames = _list_failure_frames(work)

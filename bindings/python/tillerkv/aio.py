@@ -166,7 +166,8 @@ class _RunCall(_Call):
         "_cancel_count",
         "_was_cancelled_before",
         "_deferring_tasks",
-        "awaited_tasks",
+        "_awaited_tasks",
+        "_late_tasks",
     )
 
     def __init__(self, attempt: _native.Transaction) -> None:
@@ -176,7 +177,9 @@ class _RunCall(_Call):
         self._has_cancelled_task = self._was_cancelled_before = self.has_deferred_cancellation = False
         self._deferring_tasks: list[Any] = []
         # The cancelled tasks that the function has waited for since a deferred cancellation.
-        self.awaited_tasks: set[Any] = set()
+        self._awaited_tasks: set[Any] = set()
+        # Those that the function has started during a shutdown.
+        self._late_tasks: list[Any] = []
 
     def defer_cancellation(self) -> bool:
         if self._has_cancelled_task or not super().defer_cancellation():
@@ -188,7 +191,16 @@ class _RunCall(_Call):
 
     def _watch_task(self, task: "asyncio.Task[Any] | None") -> None:
         if self._task is not None:
-            watch_awaited_tasks(task, lambda: self._task is not None, self.awaited_tasks)
+            watch_awaited_tasks(task, lambda: self._task is not None, self._awaited_tasks)
+
+    def add_late_task(self, task: "asyncio.Task[Any]") -> None:
+        self._late_tasks.append(task)
+        self._watch_task(task)
+
+    def has_interrupted_task(self, scope: _pending_work.WorkScope) -> bool:
+        """A function whose cancellation was deferred may take the end of such a task for success, as TaskGroup does."""
+        tasks = {*scope.interrupted_tasks, *self._awaited_tasks}.difference(self.list_completed_tasks())
+        return bool(tasks) or any(task.cancelled() for task in self._late_tasks) or not scope.is_tracked()
 
     def list_completed_tasks(self) -> list[Any]:
         """Returns the tasks that a shutdown has cancelled in a read of this call, and that have ended normally."""
@@ -620,12 +632,10 @@ class _TransactionSource(_common.SourceBase):
         transaction._has_ended = True
         transaction._check_reads()
         del transaction
+        is_interrupted = call.has_deferred_cancellation and call.has_interrupted_task(scope)
         work = scope.close(lists_work=reference() is not None)
         _common.check_function_result(result)
-        # The function may have taken their end for success, as a TaskGroup does, because it was not cancelled too.
-        if call.has_deferred_cancellation and {*scope.interrupted_tasks, *call.awaited_tasks}.difference(
-            call.list_completed_tasks()
-        ):
+        if is_interrupted:
             raise asyncio.CancelledError("the end of asyncio.run cancelled a task that the function of run depends on")
         if reference() is not None and not await _pending_work.await_release(
             reference, work, None, call.defer_cancellation, call.list_completed_tasks, fn
