@@ -10,6 +10,9 @@ The fingerprint covered the partitions only inside a gap, and nothing failed if 
 **Fix.** The fingerprint of a restore from an archive always covers its partitions. A part fails if another has a different one, which it checks before it begins and again once it is registered.
 A restore without parts starts its job again instead.
 
-**Test.** `test_part_is_refused_after_writer_has_replaced_row_files`.
+The same change of partitions made a resumed first load of a follower retry forever, because its servers held the staged files of both attempts. The new fingerprint ends that too.
+A prefix restore and a follower's reload have their version as their fingerprint. For them, more staged rows than the parts have now abort the job, so that the next attempt starts without them.
+
+**Tests.** `test_part_is_refused_after_writer_has_replaced_row_files`, `ImportTest.SurplusRowsOfEarlierAttemptAreInvalidInput`.
 
 **Cost and limits.** Such a restore needs `--abort` and all its parts again. The parts of one restore from an archive must all be of 0.3.0 or all of a later release, and a restore that 0.3.0 began sends its rows again.

@@ -116,6 +116,13 @@ Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::Imp
                              std::vector<ShardProgress>& shards) {
   const RowTotals expected = sum_part_totals(state->job());
   CO_RETURN_IF_ERROR(co_await run_for_shards(count_rows, client, *state, shards));
+  // No repetition removes a staged file, so only the end of the job helps.
+  if (const RowTotals totals = sum_shard_totals(shards); totals.row_count > expected.row_count) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the table servers hold {} rows instead of {}, since an earlier attempt has divided the input "
+                         "differently; start the job again",
+                         totals.row_count, expected.row_count);
+  }
   if (sum_shard_totals(shards) != expected) {
     CO_RETURN_IF_ERROR(co_await run_for_shards(count_distinct_files, client, *state, shards));
   }

@@ -221,6 +221,15 @@ TEST_F(ImportTest, NextLeaderRecordsPublishedParts) {
   wait_until([&] { return *has_recorded_parts; });
 }
 
+// A restore that is resumed after the archive's row files have changed has other sorted runs.
+TEST_F(ImportTest, SurplusRowsOfEarlierAttemptAreInvalidInput) {
+  begin_parts(3, 1);
+  require_value(wait_for(stage_row(1)));
+  require_value(wait_for(stage_part(0)));
+  EXPECT_EQ(get_result_name(publish_job()), "invalid_argument");
+  require_value(wait_for(importers_.front().abort_job("the test has ended it")));
+}
+
 TEST_F(ImportTest, StalledMoveEndsPublicationAtTimeout) {
   begin_parts(4, 1, /*timeout=*/10s);
   require_value(wait_for(stage_part(0)));
