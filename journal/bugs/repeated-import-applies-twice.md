@@ -17,6 +17,9 @@ A tester of this fix found that a repeated empty part still began a second job, 
 The first fix listed the last 4,096 parts in the topology. That travels in one frame and is in no backup, so older imports, and all before a restore, still applied twice.
 Its expected failure called the list's functions, which are deleted. `PublishedPartsTest.RecognizesPartAfterManyLaterImports` replaces it, with the same 5,000 jobs.
 
+A tester of the system rows (model-labelled) found a false success. A forced restore had kept the record of an import and left out its rows, and one later row in the prefix made the repetition exit with 0.
+A record from before the cluster's restore or promotion now only refuses: `test_restored_cluster_reports_success_only_for_its_own_imports`.
+
 **Cost and limits.** A deliberate second import of the same input needs another `--job`. Each part keeps a row of about 30 bytes forever. An import makes one or two more reads, so it needs the shard of the system rows.
 The first batch after an election rewrites the rows of up to 33 jobs. Speed was not measured.
 

@@ -120,7 +120,7 @@ Future<void> PartImporter::reserve_range() {
     }
     // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
     const Result<void> emptiness = co_await check_range_is_empty();
-    if (published && !emptiness && emptiness.error().code == ErrorCode::invalid_argument) {
+    if (published && !input->is_from_backup && !emptiness && emptiness.error().code == ErrorCode::invalid_argument) {
       for (const proto::KeyRange& lost : state->lost_ranges()) {
         if (lost.end() <= plan_.range.begin || lost.begin() >= plan_.range.end) continue;
         co_return make_error(

@@ -30,6 +30,17 @@ Future<std::optional<proto::PublishedPart>> read_published_part(JobClient& clien
   }
 }
 
+// Yields RestoreState::first_version. Only this step of a restore needs no admin role, and it advances past version 0.
+Future<Version> read_first_version(JobClient& client) {
+  proto::CommitRequest request;
+  request.set_kind(proto::CommitRequest::ADMIN);
+  request.mutable_admin()->mutable_restore()->set_step(proto::AdminRequest::Restore::ADVANCE_VERSION);
+  request.mutable_admin()->mutable_restore()->set_backup_id(1);
+  Result<proto::CommitReply> reply = co_await client.get_raw_client().send_commit(std::move(request));
+  CO_RETURN_IF_ERROR(reply);
+  co_return reply->restore_state().first_version();
+}
+
 }  // namespace
 
 Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob job, proto::ImportPart part) {
@@ -47,6 +58,9 @@ Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob 
     input.part = std::move(*stored);
   }
   if (!input.part) co_return input;
+  Result<Version> first_version = co_await read_first_version(client);
+  CO_RETURN_IF_ERROR(first_version);
+  input.is_from_backup = input.part->version() < *first_version;
   // An import into a shorter prefix has also found this one empty.
   for (std::size_t length = 0; length <= job.begin().size(); ++length) {
     const std::string range_key = make_imported_range_key(get_prefix_range(job.begin().substr(0, length)));

@@ -8,6 +8,8 @@ namespace tillerkv {
 struct PublishedInput {
   std::optional<proto::PublishedPart> part;  // Absent unless the input was published.
   Version replacement_version = 0;           // Of the last later import of rows into its whole prefix, or 0.
+  // The cluster of which this one is a restored copy has published it. A forced restore may have left out its rows.
+  bool is_from_backup = false;
 };
 
 // The state of `client` must be the reply to a QUERY for `job`, of which no attempt is active.

@@ -214,6 +214,21 @@ def test_restored_cluster_recognizes_repeated_import(start_cluster, tmp_path):
     assert read_prefix(target, b"gifts/") == []
 
 
+def test_restored_cluster_reports_success_only_for_its_own_imports(start_cluster, tmp_path):
+    """A forced restore keeps the record of an import whose rows it lacks, as this backup does."""
+    source, target = start_cluster(), start_cluster()
+    command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", [(b"gifts/row", b"sword")])]
+    require_success(source, *command)
+    require_success(source, "clear", "gifts/row")
+    require_success(source, "backup", tmp_path / "backup")
+    require_success(target, "restore", tmp_path / "backup")
+    require_success(target, "set", "gifts/other", "")
+    assert "is not empty" in require_failure(target, *command)
+    require_success(target, "clear", "gifts/other")
+    version = require_success(target, *command, "--job", "second")["version"]
+    assert require_success(target, *command, "--job", "second")["version"] == version
+
+
 def test_read_write_role_finds_its_published_input(start_cluster, tmp_path):
     cluster = start_cluster("--tls")
     role = ["--tls-dir", cluster.directory / "tls/read-write"]
@@ -301,10 +316,17 @@ def test_appended_rows_follow_those_of_a_file_without_snapshot_version(start_clu
 
 def test_file_without_snapshot_version_advances_only_past_possible_versions(start_cluster, tmp_path):
     cluster = start_cluster()
-    for prefix, number, is_passed in ((b"a/", 0x10_1112_1314_1516, False), (b"b/", 0x0F_0102_0304_0506, True)):
+    for prefix, number, is_passed in ((b"a/", 0x02_1112_1314_15, False), (b"b/", 0x01_1112_1314_15, True)):
         path = write_file(tmp_path / "rows", [(prefix + number.to_bytes(8, "big") + b"x", b"")])
         version = require_success(cluster, "import", "--prefix", prefix.decode(), path)["version"]
-        assert number < version < 1 << 52 if is_passed else version < 1 << 32
+        assert number < version < 1 << 41 if is_passed else version < 1 << 32
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not tell which key bytes are versions")
+def test_import_advances_past_unmarked_versions_of_restored_cluster(start_cluster, tmp_path):
+    version = 0x08_1112_1314_15
+    path = write_file(tmp_path / "mail", [(b"mail/" + version.to_bytes(8, "big"), b"imported")])
+    assert require_success(start_cluster(), "import", "--prefix", "mail/", path)["version"] > version
 
 
 def test_import_accepts_snapshot_version_beyond_limit_of_version_advance(start_cluster, tmp_path):

@@ -16,8 +16,9 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr std::string_view kUtf8ByteOrderMark = "\xef\xbb\xbf";
-// A cluster's versions stay below this through 63 successive restores, and as many more stay exact as JSON numbers.
-constexpr Version kVersionEstimateLimit = 64 * kMaxSkippedCount;
+// A cluster that was never restored stays below this. Each restore skips further, so that a restored cluster stays
+// above the versions that an estimate has made its original assign.
+constexpr Version kVersionEstimateLimit = kMinSkippedCount / 2;
 
 struct RowReference {
   std::uint64_t key_word = 0;  // Orders most rows without a look at their keys.
