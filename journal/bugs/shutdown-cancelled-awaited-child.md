@@ -13,5 +13,8 @@ Found by a model acting as tester (model-labelled). 0.3.0 has it.
 - **Rejected.** Never deferring inside the function would end every run that is reading at the shutdown, which the manual promises to finish.
   An earlier task does not count if the function learns of its end in another way, as from an event that a `finally` clause sets. Such a function would also commit after that task's exception.
   Counting the references of a task, instead of the search, failed because `all_tasks` holds a varying number of them.
-- **Test.** `test_end_of_asyncio_run_commits_only_if_child_tasks_complete`. Seven of its cases each failed before a version of the fix, as did four of `test_end_of_asyncio_run_commits_no_function_that_depends_on_a_task`.
+- **Test.** `test_end_of_asyncio_run_commits_only_if_child_tasks_complete`. Seven of its cases each failed before a version of the fix, as did three of `test_end_of_asyncio_run_commits_no_function_that_depends_on_a_task`.
 - **Cost.** A run that has started an unrelated background task can now fail at a shutdown. Time was not measured.
+- **Open.** The fix inspects a function only while it is suspended. From Python 3.12 on, `gather` of ended tasks does not suspend, so it misses an earlier task there, as it does behind shared state.
+  With `return_exceptions=True`, the function gets the `CancelledError` as a result, and can commit if it ignores that.
+  `test_end_of_asyncio_run_commits_no_function_that_gathers_an_ended_task` is an expected failure on those versions. Never deferring inside the function would fix it, but was not tried.

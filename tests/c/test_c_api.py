@@ -2,7 +2,9 @@
 
 import re
 import subprocess
+import sys
 
+import pytest
 from process_support import ROOT, TIMEOUT_SECONDS
 
 LIBRARY_DIRECTORY = ROOT / "build/release/lib"
@@ -44,3 +46,16 @@ def test_program_may_have_a_schema_with_the_name_of_an_internal_one(tmp_path):
     subprocess.run(["protoc", "--cpp_out=.", "common.proto"], cwd=tmp_path, check=True)
     subprocess.run(["g++", "main.cpp", "common.pb.cc", *options, "-ltillerkv", "-lprotobuf"], cwd=tmp_path, check=True)
     subprocess.run([tmp_path / "a.out"], check=True, timeout=TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both register the schemas in one descriptor pool")
+def test_process_may_load_the_library_and_the_python_package():
+    script = f"""
+import ctypes, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+sys.path.insert(0, "{ROOT}/build/release/python")
+ctypes.CDLL("{LIBRARY_DIRECTORY}/libtillerkv.so")
+import tillerkv
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 0, result.stderr

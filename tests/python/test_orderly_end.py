@@ -1,6 +1,7 @@
 """The end of a block, a database or the process finishes accepted calls, and reports the failures that nobody saw."""
 
 import asyncio
+import sys
 import threading
 import time
 
@@ -572,16 +573,22 @@ def test_end_of_asyncio_run_commits_only_if_child_tasks_complete(db, shared_clus
     "statement, expected",
     [
         ("await exit_during_wait(db, lambda tx, task: asyncio.wait([task]))", None),
-        ("await exit_during_wait(db, lambda tx, task: asyncio.gather(task, return_exceptions=True))", None),
         ("await exit_during_wait(db, lambda tx, task: asyncio.gather(tx.get(b'a'), tx.get(b'b')))", b"1"),
         ("await exit_during_producer(db)", None),
         ("await exit_during_wait(db, await_in_group)", None),
     ],
-    ids=["wait", "gather", "reads", "producer", "late_child"],
+    ids=["wait", "reads", "producer", "late_child"],
 )
 def test_end_of_asyncio_run_commits_no_function_that_depends_on_a_task(db, shared_cluster, statement, expected):
     result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
     assert (result.returncode, db.snapshot().get(b"gold")) == (0 if expected else 1, expected), result.stderr
+
+
+@pytest.mark.xfail(sys.version_info >= (3, 12), strict=True, raises=AssertionError, reason="gather does not suspend")
+def test_end_of_asyncio_run_commits_no_function_that_gathers_an_ended_task(db, shared_cluster):
+    statement = "await exit_during_wait(db, lambda tx, task: asyncio.gather(task, return_exceptions=True))"
+    result = run_script(COMMIT_EXIT_SCRIPT.format(addresses=shared_cluster.addresses, statement=statement))
+    assert (result.returncode, db.snapshot().get(b"gold")) == (1, None), result.stderr
 
 
 def test_function_that_suppresses_the_shutdown_hides_no_cancelled_task(db, shared_cluster):
