@@ -23,6 +23,7 @@ from archive_support import (
     wait_for_version,
 )
 from local_cluster import wait_until
+from monitoring_support import get_metrics
 from process_support import find_base_port
 
 import tillerkv
@@ -114,9 +115,8 @@ def test_writer_resumes_after_failed_writes(start_cluster, tmp_path):
 
 
 def test_gaps_start_new_intervals(start_cluster, tmp_path):
-    cluster = start_cluster(
-        "--table-arg=--log-retention-mib=1", "--table-arg=--version-retention=1", "--table-arg=--write-buffer-mib=8"
-    )
+    table_options = ("--log-retention-mib=1", "--version-retention=1", "--write-buffer-mib=8")
+    cluster = start_cluster("--metrics", *(f"--table-arg={option}" for option in table_options))
     target = tmp_path / "archive"
 
     def is_too_old(*arguments):
@@ -134,17 +134,17 @@ def test_gaps_start_new_intervals(start_cluster, tmp_path):
 
         archive_commit()
         import_version = model.import_rows()
+        later_version = model.commit_writes(1)
 
         def has_later_version_expired():
-            """A read pins its version, so each attempt reads a new one."""
-            later_version = model.commit_writes(1)
-            for _ in range(25):
-                model.commit_writes(1)
-                time.sleep(0.1)
-            return is_too_old("get", "key", "--version", later_version)
+            """A read would pin its version, which also keeps all later ones."""
+            model.commit_writes(1)
+            time.sleep(0.1)
+            return all(get_metrics(table)["tillerkv_shard_horizon_version"] > later_version for table in cluster.tables)
 
         # A slow copy pins its version for 60 s.
         wait_until(has_later_version_expired, "the expiry of the import's version", timeout=180)
+        assert is_too_old("get", "key", "--version", later_version)
         archive_commit()
 
         trimmed_version = model.commit_writes(1)
