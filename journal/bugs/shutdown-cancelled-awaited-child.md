@@ -10,6 +10,7 @@ Found by a model acting as tester (model-labelled). 0.3.0 has it.
   - The children that it starts later, which a task factory records from the start of the shutdown.
   - Any task that one of these passes to `asyncio.wait` or `gather`.
 - **Earlier versions.** Two further testers broke them. They missed earlier tasks, later children, and a child whose `cancelling()` count was stale. Searching from every function delayed the end of 2,000 runs by 35 s.
+  A search through uvloop's timers took an unrelated task for a dependency (`test_forward_search_expands_no_timer_of_uvloop`).
 - **Rejected.** Never deferring inside the function would end every run that is reading at the shutdown, which the manual promises to finish.
   An earlier task does not count if the function learns of its end in another way, as from an event that a `finally` clause sets. Such a function would also commit after that task's exception.
   Counting the references of a task, instead of the search, failed because `all_tasks` holds a varying number of them.

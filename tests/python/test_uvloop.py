@@ -24,6 +24,8 @@ from test_reachability import (  # noqa: F401
     test_work_that_shares_a_variable_of_the_block_is_refused,
 )
 
+from tillerkv._forward_search import find_reachable_objects
+
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
 
@@ -32,3 +34,11 @@ def install_uvloop():
     asyncio.set_event_loop_policy(uvloop.EventLoopPolicy())
     yield
     asyncio.set_event_loop_policy(None)
+
+
+def test_forward_search_expands_no_timer_of_uvloop():
+    loop, arguments = uvloop.new_event_loop(), []
+    timer = loop.call_later(3600, print, arguments)
+    objects = list(find_reachable_objects([[timer]]).values())
+    loop.close()
+    assert objects == [timer]

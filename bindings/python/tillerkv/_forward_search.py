@@ -4,6 +4,7 @@ import asyncio
 import collections
 import concurrent.futures.thread
 import gc
+import sys
 from collections.abc import Iterable
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
@@ -26,6 +27,8 @@ _OPAQUE_TYPES = (
 def find_reachable_objects(roots: list[Any], excluded_objects: Iterable[object] = ()) -> dict[int, Any]:
     """Returns the nearest ones by ID. Does not search inside `excluded_objects`."""
     known_ids = {*map(id, roots), *map(id, excluded_objects)}
+    uvloop_types = (uvloop.Handle, uvloop.TimerHandle) if (uvloop := sys.modules.get("uvloop.loop")) else ()
+    opaque_types = (*_OPAQUE_TYPES, *uvloop_types)
     objects_by_id: dict[int, Any] = {}
     owners, reference_count = collections.deque(roots), 0
     while owners and reference_count < _MAX_REFERENCE_COUNT:
@@ -33,7 +36,7 @@ def find_reachable_objects(roots: list[Any], excluded_objects: Iterable[object] 
         reference_count += len(referents)
         for value in referents:
             objects_by_id[id(value)] = value
-            if id(value) not in known_ids and not issubclass(type(value), _OPAQUE_TYPES) and not _is_large(value):
+            if id(value) not in known_ids and not issubclass(type(value), opaque_types) and not _is_large(value):
                 owners.append(value)
             known_ids.add(id(value))
     return objects_by_id
