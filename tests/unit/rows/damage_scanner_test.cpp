@@ -183,5 +183,33 @@ TEST_F(DamageScannerTest, ExpectedFailureScansRowsBetweenDamagedBlocksBeyondKeyP
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
 }
 
+// Known issue: a flushed `add` is a delta, so a read needs its block and that of the base value on one replica.
+TEST_F(DamageScannerTest, ExpectedFailureReadsRowWithDamagedBaseOrDeltaOnEachReplica) {
+  const std::string key = format_key(kDamagedIndex) + "+";
+  proto::ReadRequest request;
+  append_string(*request.mutable_keys(), key);
+  bool has_read_succeeded = false;
+  for (int replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+    options_.directory = fmt::format("{}/{}", directory_, replica_index);
+    version_ = 0;
+    for (int table_index = 0; table_index < 2; ++table_index) {
+      // A new store has not cached the base value.
+      reopen_store();
+      write_mutation(table_index == 0 ? MutationType::set : MutationType::add, key, encode_number(1));
+      for (int index = table_index; index < kKeyCount; index += 2) {
+        write_mutation(MutationType::set, format_key(index), format_value(index));
+      }
+      require_success(store_->flush_writes());
+    }
+    proto::ReadReply reply;
+    ASSERT_EQ(read_value(*store_, key, version_), encode_number(2));
+    store_.reset();
+    ASSERT_NO_FATAL_FAILURE(damage_row(kDamagedIndex + replica_index % 2, 1));
+    reopen_store();
+    has_read_succeeded |= store_->read_rows(request, version_, reply).has_value();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_read_succeeded), "has_read_succeeded");
+}
+
 }  // namespace
 }  // namespace tillerkv
