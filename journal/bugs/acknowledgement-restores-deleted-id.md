@@ -6,3 +6,5 @@
 - **Fix:** A tombstone accepts only an acknowledgement that extends its watermark. It has no outcome to discard, and the sequences of a fenced session never commit.
 - **Test:** `ClientRecordTest.AcknowledgementsOfFencedSessionWriteNoRowOfDeletedClient`.
 - **Cost:** None. To remove such rows that exist already, call `delete_client` and `purge` again.
+- **Not part of this bug:** The ID can stay in the row stores' `MANIFEST` and `MIRROR` files, which list the first and last key of each table. So can a cleared user key.
+  `purge` promises only values, and the manual already excepted keys in metadata. It now also says that client IDs are keys.
