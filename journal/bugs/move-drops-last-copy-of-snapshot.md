@@ -24,5 +24,10 @@ The loss came from the leader, which ended a move once the target held the reten
    (`OpenSnapshotDoesNotHoldMoveOfImportedShard`). That the import also ignored its `--timeout` meanwhile was not traced.
 3. A later review cut the client off for 6 s. Table servers reported only the pins that were renewed within 3 s, so the move ended. They now also report the oldest other unexpired
    pins, and those hold a move too (`LastReplicaWithSnapshotOfSilentClientStaysUntilItsPinExpires`, `UnrenewedPinTest`). Such a drain ends up to 60 s after the snapshot is closed.
-   `status` and `wait` still count only renewed pins as open snapshots. The pins in the log do not hold a move, because they do not expire in an idle cluster.
-   So the move still ends if every server that received the pin restarts while its client is silent.
+   `status` and `wait` still count only renewed pins as open snapshots.
+4. The move still ended if every server that had received the pin restarted while its client was silent. The pins in the log had been left out because they do not expire in an idle cluster,
+   but the leader advances the log's time during every move. Each server now also reports them (`IsReportedByServersThatOnlyFindItInLog`). A restarted server does not see the earlier records.
+   So while no server knows all logged pins, a source stays if it may be the last replica of any unexpired version (`LastReplicaWithOldVersionsStaysUntilSomeServerKnowsAllPins`).
+   Such a move ends up to 60 s after a restart of all servers; no other cost was measured.
+   By reading, two cases remain in which the restarts lose a silent client's snapshot. The log names only the oldest pin, which may be of a version that the source lacks too.
+   And before the cluster's first version has expired, a restarted server looks like any other.

@@ -89,7 +89,20 @@ class ShardMoves {
       return status && (std::ranges::any_of(status->pins(), is_last_copy, &proto::PinReport::version) ||
                         std::ranges::any_of(status->unrenewed_pin_versions(), is_last_copy));
     };
-    return source_version < other_version && std::ranges::any_of(view_.servers, has_such_pin);
+    return source_version < other_version &&
+           (may_have_unknown_pin_below(other_version) || std::ranges::any_of(view_.servers, has_such_pin));
+  }
+
+  // After all servers have restarted, each version from the GC watermark on may have a pin that none of them reports.
+  // A server proposes a watermark only once it knows all logged pins, and once the first version has expired.
+  bool may_have_unknown_pin_below(Version version) const {
+    Version gc_watermark = 0;
+    for (const auto& [name, server] : view_.servers) {
+      if (!server.status) continue;
+      if (server.status->proposed_gc_watermark() != 0) return false;
+      gc_watermark = std::max(gc_watermark, server.status->gc_watermark());
+    }
+    return gc_watermark != 0 && gc_watermark < version;
   }
 
   // Higher for a server that is more useful to keep.

@@ -64,6 +64,12 @@ void VersionRetention::describe_pins(Instant now, proto::ShardStatus& status) co
     report.set_age_ms(to_milliseconds(std::max(Duration::zero(), now - pin.creation_time)));
     report.set_node_address(pin.node_address);
   }
+  // The servers that received these pins may have restarted.
+  for (const LoggedPin& pin : logged_pins_) {
+    if (status.unrenewed_pin_versions_size() == 2 * kMaxReportedPinCount) break;
+    if (pin.version < std::max(get_gc_watermark(), revoked_version_) || pins_.contains(pin.version)) continue;
+    status.add_unrenewed_pin_versions(pin.version);
+  }
 }
 
 void VersionRetention::add_pins(absl::Span<const Version> versions, std::string_view node_address, Instant now) {

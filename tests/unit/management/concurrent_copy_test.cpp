@@ -101,6 +101,29 @@ TEST_F(ConcurrentCopyTest, LastReplicaWithSnapshotOfSilentClientStaysUntilItsPin
   EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
 }
 
+TEST_F(ConcurrentCopyTest, LastReplicaWithOldVersionsStaysUntilSomeServerKnowsAllPins) {
+  ModelCluster model(4);
+  for (const char* name : {"t1", "t2", "t3"}) model.servers[name].oldest_version = 9;
+  for (auto& [name, server] : model.servers) server.knows_all_pins = false;
+  ASSERT_TRUE(model.drain_server("t0"));
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Contains("t0"));
+  model.servers["t2"].knows_all_pins = true;
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
+}
+
+TEST_F(ConcurrentCopyTest, UnknownPinsDoNotHoldMoveIfOtherReplicasHaveAllVersions) {
+  for (const Duration outage_duration : {0s, 22s}) {
+    ModelCluster model(4);
+    for (auto& [name, server] : model.servers) server.knows_all_pins = false;
+    ASSERT_TRUE(model.drain_server("t0"));
+    model.servers["t0"].outage_duration = outage_duration;
+    model.run_until_stable();
+    EXPECT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains("t0")));
+  }
+}
+
 TEST_F(ConcurrentCopyTest, OpenSnapshotDoesNotHoldMoveOfImportedShard) {
   ModelCluster model(4);
   for (const char* name : {"t1", "t2", "t3"}) model.servers[name].oldest_version = 9;

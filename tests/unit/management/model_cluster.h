@@ -29,6 +29,7 @@ class ModelCluster {
     Version oldest_version = 1;
     std::optional<Version> pinned_version;
     std::optional<Version> unrenewed_pin_version;
+    bool knows_all_pins = true;                       // False for the pin duration after a restart.
     std::uint64_t free_disk_bytes = kMebibyte << 30;  // Each server reports that its rows occupy 1 MiB.
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
@@ -195,6 +196,8 @@ class ModelCluster {
     status->set_disk_bytes(kMebibyte);
     if (server.pinned_version) status->add_pins()->set_version(*server.pinned_version);
     if (server.unrenewed_pin_version) status->add_unrenewed_pin_versions(*server.unrenewed_pin_version);
+    status->set_gc_watermark(1);
+    if (server.knows_all_pins) status->set_proposed_gc_watermark(1);
     status->set_free_disk_bytes(server.free_disk_bytes);
     for (int index = 0; index < topology.shards_size(); ++index) {
       const bool is_replica = contains_name(topology.shards(index).replicas(), name);

@@ -107,6 +107,19 @@ TEST(UnrenewedPinTest, IsReportedUntilItExpires) {
   EXPECT_TRUE(std::ranges::none_of(std::string_view("abcde"), is_reported));
 }
 
+// Only some servers receive a pin from the node, and each of those can restart.
+TEST(UnrenewedPinTest, IsReportedByServersThatOnlyFindItInLog) {
+  ShardOptions options = get_test_options();
+  options.pin_duration = 20s;
+  ShardCluster cluster({{"", "abc"}}, options);
+  const Version version = cluster.commit_rows(1, "first");
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+  cluster.run_commits(6s);
+  for (const char name : {'a', 'b', 'c', 'd', 'e'}) {
+    EXPECT_THAT(cluster.get_server(name).status.unrenewed_pin_versions(), testing::ElementsAre(version)) << name;
+  }
+}
+
 TEST_F(PinTest, CopyHoldsVersionBetweenSnapshots) {
   const Version version = open_snapshot();
   open_snapshot();
