@@ -45,7 +45,14 @@ three damaged blocks. A version that needs the history is not served this way ei
 | --- | --- |
 | Keys with 3,000 distinct bytes exceeded the first limit of the parity, 8 KiB | Fixed: `DamageScannerTest.ScansUpToDamagedRowAmongLongestKeys` |
 | The repair of all three replicas ends an open snapshot for those keys | Open, not attempted: `DamageScannerTest.ExpectedFailureScansOldVersionAcrossOverlappingDamage`. Point reads and `read_changes` would have to skip a damaged history file by its recovered keys |
-| With two damaged blocks on each replica, each holds the last copy of some row, and none may erase the range | Open, not attempted: `OverlappingBlockTest.ExpectedFailureRepairsReplicasThatEachHoldLastCopyOfRow`. The repair would have to fetch the rows first, its own included, and replace the range in one write |
+| With two damaged blocks on each replica, each holds the last copy of some row, and none may erase the range | Open, with a failed attempt below: `OverlappingBlockTest.ExpectedFailureRepairsReplicasThatEachHoldLastCopyOfRow`. The repair would have to fetch the rows first, its own included, and replace the range in one write |
 
 A model later designed both fixes from the code, and built neither. Old versions need point reads in checkpoints, with the workarounds for RocksDB's defects that only the live database has; omitting the
 damaged table instead would drop its deletions and revive rows. Last copies need a write of fetched rows into a range that is being served. A mistake in either turns an error into a wrong answer.
+
+**A failed attempt at the last copies.** A prototype kept the rows that no other replica could supply, and erased and copied only the parts that it could not read itself, leaving the block in place.
+Each replica would then read every row, and the ordinary repair could follow. It was discarded:
+
+- With a model store that forgot the damage of an erased part, the expected failure remained, and `RepairsReplicasInTurn` left damage on all replicas in 4 of 4 seeds. That was not traced, and the model may be at fault.
+- On RocksDB with two damaged blocks, an erased part was scannable at the newest version, before and after its rows were written again, but not at a version before the last flush.
+  With a further, distant damaged block in one table, it was not scannable at all. A copy starts with that scan, so the replica would lose rows that it still serves by point reads.
