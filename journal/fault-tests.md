@@ -598,3 +598,4 @@ lines of a test.
 | `test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology` | With pauses between its lines, it spun forever, by inspection at the end of a stream: it replayed a connection that had no request | It replays the first connection with a request, and fails at the end of the stream |
 | `test_competing_consumers_apply_each_message_once_across_a_failover` | Not proven. Twice its 600 commits took over 60 s instead of 3 s, and consumers were still handling messages. The test above was over 10 times slower than usual in both runs. 12 runs with suspended threads took 59 s together | Its poll reads one row instead of the whole queue |
 | `test_gaps_start_new_intervals` | After a slow copy had pinned a version, each poll's `get --version` pinned a newer one for 60 s, so none ever expired. With a pin forced, it timed out after 180 s | It polls the servers' horizons, and reads once. With the same pin it passed in 70 s |
+| `test_deletion_frees_full_row_disks` | One replica lagged when the disks were filled, so the filler took the space of its unapplied rows, and the deletion could not free 100 MiB. With that lag forced, it failed in 2 of 2 runs | It fills the disks after every replica has applied the rows. With the same lag it passed in 2 of 2 |

@@ -114,6 +114,10 @@ def test_deletion_frees_full_row_disks(small_disks, cluster):
 
     for _ in range(120):
         wait_until(write_if_accepted, "a commit")
+    # The filler would take the space of the rows that a replica has yet to apply, and no deletion frees that.
+    version = wait_until(lambda: cluster.get_status()["committed_version"], "a status")
+    for table in cluster.tables:
+        wait_until(lambda: cluster.get_table_status(table).get("applied_version", 0) >= version, "catch-up")
     wait_until(lambda: all((disk / "data/rows/reserve/12").exists() for disk in small_disks), "the reserves")
     wait_until(lambda: isinstance(write_until_refused(cluster, small_disks), tillerkv.OutOfSpaceError), "out_of_space")
 
