@@ -293,6 +293,27 @@ def test_import_fails_after_its_commit_if_the_writer_stops_during_the_copy(start
     assert read_rows(cluster) == rows
 
 
+def test_import_succeeds_if_the_writer_completes_the_copy_after_sigterm(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    rows = [(b"catalog/1", random.randbytes(250_000).hex().encode())]
+    path = write_file(tmp_path / "rows.jsonl", rows)
+    command = cluster.build_command("import", "--prefix", "catalog/", path, "--timeout", 60)
+    with start_archiver(cluster, target) as writer:
+        # The limit lets the writer store the log, and no file of the imported rows.
+        resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (200_000, resource.RLIM_INFINITY))
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                assert any("cannot copy rows" in line for line in process.stderr)
+                writer.terminate()
+                resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+                assert writer.wait(200) == 0
+                process.communicate(timeout=200)
+                assert process.returncode == 0
+            finally:
+                process.kill()
+    assert scan_backup(target) == rows
+
+
 def test_import_waits_for_a_writer_that_restarts_during_the_copy(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(80)]

@@ -75,7 +75,10 @@ Result<void> ContinuousBackup::get_result() const {
 
 std::optional<ArchiveProgress> ContinuousBackup::get_progress() const {
   const std::lock_guard lock(mutex_);
-  return has_reported_ ? progress_ : std::nullopt;
+  if (!reported_version_ || !progress_) return std::nullopt;
+  ArchiveProgress progress = *progress_;
+  progress.reported_version = *reported_version_;
+  return progress;
 }
 
 void ContinuousBackup::stop_tasks(const Error& error) {
@@ -140,9 +143,9 @@ Result<bool> ContinuousBackup::report_to_leader() {
   report.set_copy_error(copy_error_);
   report.set_is_pinning(is_pinning_);
   lock.unlock();
-  RETURN_IF_ERROR(send_archive_report(client_, std::move(report)));
+  RETURN_IF_ERROR(send_archive_report(client_, report));
   lock.lock();
-  has_reported_ = true;
+  reported_version_ = report.max_version();
   return false;
 }
 

@@ -16,6 +16,7 @@ struct ArchiveProgress {
   std::optional<Instant> completion_time;
   Version cluster_version = 0;
   std::uint64_t gap_end_time_ms = 0;  // Of the newest gap; 0 without one.
+  Version reported_version = 0;       // The max_version of the last report that the leader has acknowledged.
 };
 
 // Runs the tasks of an opened archive on threads of its own: they follow the log, copy the rows of gaps and stale
@@ -63,7 +64,7 @@ class ContinuousBackup {
   std::condition_variable stop_condition_;
   Result<void> result_;
   std::optional<ArchiveProgress> progress_;
-  bool has_reported_ = false;
+  std::optional<Version> reported_version_;
   std::string copy_error_;  // See proto::ArchiveReport.
   std::vector<std::jthread> threads_;
 };

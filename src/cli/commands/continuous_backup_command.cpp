@@ -39,9 +39,12 @@ class ArchiveCommand {
       }
     }
     const Instant signal_time = std::chrono::steady_clock::now();
+    std::optional<Version> final_version;
     while (has_opened_archive_ && !has_writer_ended() && !wait_for_termination_signal(kPollInterval) &&
            std::chrono::steady_clock::now() < signal_time + kShutdownTimeout) {
-      if (is_complete_through(signal_time)) is_stopping_ = true;
+      if (!final_version && is_complete_through(signal_time)) final_version = get_progress().max_version;
+      // An import that waits for this writer learns of the copy only from the leader.
+      if (final_version && get_progress().reported_version >= *final_version) is_stopping_ = true;
     }
     Result<void> result = is_stopping_ || !has_writer_ended() ? report_stop(signal_time) : writer.get();
     if (!writer.valid() || has_writer_ended()) return result;
