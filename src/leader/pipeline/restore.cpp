@@ -29,10 +29,12 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
   };
   if (restore.step() == Restore::PROMOTE) {
     if (!state.is_standby) return {};
-    if (!restore.has_cursor() && replay.get_cursor() && !replay.get_cursor()->skipped_ranges().empty()) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the standby cluster lacks imported ranges, which release 0.3.0 can neither load nor report; "
-                        "run `restore --follow` and `promote` of a later release");
+    // The leader does not know the cursor after an election or a publication.
+    if (!restore.has_cursor() && (!replay.get_cursor() || !replay.get_cursor()->skipped_ranges().empty())) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "the standby cluster may lack imported ranges, which release 0.3.0 can neither load nor report; "
+          "run `restore --follow` and `promote` of a later release");
     }
     return complete_restore(/*is_standby=*/false);
   }

@@ -208,6 +208,18 @@ TEST_F(StandbyClusterTest, EarlierReleaseCannotPromoteWithSkippedRanges) {
   EXPECT_EQ(execute_step(promotion), "success");
 }
 
+TEST_F(StandbyClusterTest, EarlierReleaseCannotPromoteWhileCursorIsUnknown) {
+  proto::CommitRequest crossing = make_replay(kBackupVersion, first_version);
+  crossing.mutable_admin()->mutable_restore()->mutable_cursor()->add_skipped_ranges()->set_end("p");
+  ArchiveReplay predecessor(standby);
+  ASSERT_TRUE(predecessor.replay_mutations(view_request(crossing), state));
+  commit_batch();
+  proto::CommitRequest promotion = make_step(Restore::PROMOTE);
+  EXPECT_EQ(execute_step(promotion), "invalid_argument");
+  promotion.mutable_admin()->mutable_restore()->mutable_cursor();
+  EXPECT_EQ(execute_step(promotion), "success");
+}
+
 TEST_F(StandbyClusterTest, PublicationIsConditionalOnCursorAndFencedByPromotion) {
   const auto check_publication = [&](proto::AdminRequest request) {
     request.mutable_import_step()->set_step(proto::ImportRequest::PUBLISH);
