@@ -23,8 +23,10 @@ A record from before the cluster's restore or promotion now only refuses: `test_
 **Cost and limits.** A deliberate second import of the same input needs another `--job`. Each part keeps a row of about 30 bytes forever. An import makes one or two more reads, so it needs the shard of the system rows.
 The first batch after an election rewrites the rows of up to 33 jobs. Speed was not measured.
 
-The rows are in the batch after the publication. A cluster that is restored or promoted at exactly the publication's version therefore has the imported rows without their record:
-`test_cluster_restored_at_version_of_import_recognizes_its_repetition` is an expected failure. The other two positions were rejected by reading, and not tried:
+**A copy at exactly the publication's version.** The rows are in the batch after the publication, since table servers, followers and the archive's format all take a publication for the only entry of its record.
+A cluster that was restored or promoted at that version had the imported rows without their record. The leader now also records each part once its whole job is staged, which precedes the publication, and the next batch replaces that row.
+A cluster ignores its own such rows, because it knows the job's end. One that has inherited the row cannot tell whether it holds the publication, and refuses the input.
+The tests are `test_cluster_restored_at_version_of_import_recognizes_its_repetition` and `PublishedPartsTest.EachLeaderRecordsJobOnceAllPartsAreStaged`.
 
-- In the publication's own record, table servers, followers and the archive's format all take that entry for the only one. Writers and followers of 0.3.0 must keep working at cluster version 4.
-- In the batch before it, the record would exist without the import after an election between the two. So it would in each standby that stops before an uncopied import, and each restore to just before one.
+That costs one more read for each import, and a needless refusal: a copy from between the staging and the publication, or from after the abort of a staged job, needs another `--job` for the same input
+(`test_cluster_restored_before_publication_imports_with_another_job`). The rows of an aborted job stay. By reading, no row is written while a refill of the system rows is active, or for a job that was published before `tillerkv upgrade`.

@@ -133,6 +133,12 @@ Future<void> PartImporter::reserve_range() {
       co_return {};
     }
     CO_RETURN_IF_ERROR(emptiness);
+    if (input->is_staged_in_backup) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "import job {} may have published this input before the restore or promotion of this "
+                           "cluster; nothing was changed. If its rows were never served here, pass another --job",
+                           quote_key(plan_.job_name));
+    }
     // The repetition of an interrupted command cannot be told from a deliberate second import. Only an import
     // without any row may begin again; an empty part would let the others join it.
     if (published && (published->row_count() > 0 || plan_.part_count > 1)) {

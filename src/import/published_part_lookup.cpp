@@ -57,9 +57,14 @@ Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob 
     CO_RETURN_IF_ERROR(stored);
     input.part = std::move(*stored);
   }
-  if (!input.part) co_return input;
+  Result<std::optional<proto::PublishedPart>> staged;
+  if (!input.part) staged = co_await read_published_part(client, make_staged_part_key(job, part));
+  CO_RETURN_IF_ERROR(staged);
+  if (!input.part && !*staged) co_return input;
   Result<Version> first_version = co_await read_first_version(client);
   CO_RETURN_IF_ERROR(first_version);
+  input.is_staged_in_backup = *staged && (*staged)->version() != *first_version;
+  if (!input.part) co_return input;
   input.is_from_backup = input.part->version() < *first_version;
   // An import into a shorter prefix has also found this one empty.
   for (std::size_t length = 0; length <= job.begin().size(); ++length) {

@@ -10,6 +10,8 @@ struct PublishedInput {
   Version replacement_version = 0;           // Of the last later import of rows into its whole prefix, or 0.
   // The cluster of which this one is a restored copy has published it. A forced restore may have left out its rows.
   bool is_from_backup = false;
+  // Without `part`: that cluster had staged the input, and the copy may end with its publication.
+  bool is_staged_in_backup = false;
 };
 
 // The state of `client` must be the reply to a QUERY for `job`, of which no attempt is active.

@@ -20,13 +20,21 @@ bool needs_record(const proto::ImportJob& job) {
   return !job.replaces_rows() && job.end() <= kSystemKeyBegin && sum_part_totals(job).row_count > 0;
 }
 
-}  // namespace
-
-std::string make_published_part_key(const proto::ImportJob& job, const proto::ImportPart& part) {
+std::string make_part_key(char kind, const proto::ImportJob& job, const proto::ImportPart& part) {
   std::string bytes;
   for (const std::string* field : {&job.name(), &job.begin(), &job.end()}) append_string(bytes, *field);
   for (const std::uint32_t field : {job.part_count(), part.index()}) append_varint(bytes, field);
-  return make_digest_key('p', bytes, part.fingerprint());
+  return make_digest_key(kind, bytes, part.fingerprint());
+}
+
+}  // namespace
+
+std::string make_published_part_key(const proto::ImportJob& job, const proto::ImportPart& part) {
+  return make_part_key('p', job, part);
+}
+
+std::string make_staged_part_key(const proto::ImportJob& job, const proto::ImportPart& part) {
+  return make_part_key('s', job, part);
 }
 
 std::string make_imported_range_key(const KeyRange& range) {
@@ -55,8 +63,26 @@ std::string encode_published_parts(const proto::Topology& topology, Version& rec
     for (const proto::ImportPart& part : job.parts()) {
       row = describe_published_part(job, part).SerializeAsString();
       append_mutation(mutations, {MutationType::set, make_published_part_key(job, part), row});
+      append_mutation(mutations, {MutationType::clear, make_staged_part_key(job, part), {}});
     }
     append_mutation(mutations, {MutationType::set, make_imported_range_key(get_job_range(job)), row});
+  }
+  return mutations;
+}
+
+std::string encode_staged_parts(const proto::Topology& topology, std::set<std::uint64_t>& recorded_job_ids) {
+  std::string mutations;
+  if (get_cluster_version(topology) < kClusterVersion4) return mutations;
+  for (const proto::ImportJob& job : topology.imports()) {
+    if (!is_job_active(job)) recorded_job_ids.erase(job.id());
+    if (!is_job_active(job) || recorded_job_ids.contains(job.id()) || !are_all_parts_staged(job)) continue;
+    recorded_job_ids.insert(job.id());
+    if (!needs_record(job)) continue;
+    for (const proto::ImportPart& part : job.parts()) {
+      proto::PublishedPart staged = describe_published_part(job, part);
+      staged.set_version(topology.restore().first_version());
+      append_mutation(mutations, {MutationType::set, make_staged_part_key(job, part), staged.SerializeAsString()});
+    }
   }
   return mutations;
 }

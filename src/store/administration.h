@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -62,6 +63,8 @@ class Administration {
   // Optional: as encode_published_parts, for the newest state in the log. Requires a FencedLog. It is called for each
   // batch.
   virtual std::string encode_publications(Version& /*recorded_version*/) const { return {}; }
+  // Optional: likewise, as encode_staged_parts.
+  virtual std::string encode_staged_jobs(std::set<std::uint64_t>& /*recorded_job_ids*/) const { return {}; }
   // Optional: describes the history that the FencedLog continues.
   virtual void describe_history(proto::HistoryDescription& /*description*/) const {}
   virtual StoreStatus get_status() const = 0;

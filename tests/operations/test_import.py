@@ -257,9 +257,21 @@ def test_cluster_restored_from_archive_recognizes_repeated_import(start_cluster,
     assert repeat_import_after_restore_from_archive(start_cluster, tmp_path, has_later_commit=True) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the batch after a publication records its parts")
 def test_cluster_restored_at_version_of_import_recognizes_its_repetition(start_cluster, tmp_path):
     assert repeat_import_after_restore_from_archive(start_cluster, tmp_path, has_later_commit=False) == []
+
+
+def test_cluster_restored_before_publication_imports_with_another_job(start_cluster, tmp_path):
+    source, target, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    rows = [(b"gifts/row", b"sword")]
+    command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", rows)]
+    with start_archiver(source, archive):
+        version = require_success(source, *command)["version"]
+        wait_for_version(archive, version)
+    require_success(target, "restore", archive, "--version", version - 1)
+    assert "may have published this input" in require_failure(target, *command)
+    require_success(target, *command, "--job", "second")
+    assert read_prefix(target, b"gifts/") == rows
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the job name identifies an attempt")

@@ -89,6 +89,8 @@ void CommitPipeline::record_publications() {
   // The import that replaces the system rows would undo these.
   if (resolver_.find_blocked_system_rows()) return;
   resolver_.add_system_mutations(administration_.encode_publications(recorded_publication_version_));
+  // An importer publishes only after a reply that shows all parts as staged, which waits for this batch.
+  resolver_.add_system_mutations(administration_.encode_staged_jobs(recorded_staged_job_ids_));
 }
 
 void CommitPipeline::end_expired_leases() {

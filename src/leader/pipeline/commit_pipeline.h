@@ -101,6 +101,7 @@ class CommitPipeline {
   Instant history_origin_;  // When history time would have been zero.
   bool is_stopped_ = false;
   Version recorded_publication_version_ = 0;  // Of the last import that this leader has recorded as system rows.
+  std::set<std::uint64_t> recorded_staged_job_ids_;
   bool needs_batch_ = false;
   bool was_backlog_full_ = false;  // At the end of the last form_batches.
 

@@ -77,6 +77,10 @@ std::string TableAdministration::encode_publications(Version& recorded_version) 
   return encode_published_parts(*lease_.get_log()->get_writer().get_topology(), recorded_version);
 }
 
+std::string TableAdministration::encode_staged_jobs(std::set<std::uint64_t>& recorded_job_ids) const {
+  return encode_staged_parts(*lease_.get_log()->get_writer().get_topology(), recorded_job_ids);
+}
+
 void TableAdministration::describe_history(proto::HistoryDescription& description) const {
   const LogWriter& writer = lease_.get_log()->get_writer();
   description.set_epoch(writer.get_epoch_start().epoch);

@@ -20,6 +20,7 @@ class TableAdministration : public Administration {
   Result<void> execute_import_step(const proto::ImportRequest& request, const PublicationSealer& seal_publication,
                                    proto::ImportReply& reply) override;
   std::string encode_publications(Version& recorded_version) const override;
+  std::string encode_staged_jobs(std::set<std::uint64_t>& recorded_job_ids) const override;
   void describe_history(proto::HistoryDescription& description) const override;
   StoreStatus get_status() const override;
 

@@ -67,6 +67,20 @@ TEST_F(PublishedPartsTest, EachLeaderWritesSameRowsOnce) {
   EXPECT_EQ(rows_, rows);
 }
 
+TEST_F(PublishedPartsTest, EachLeaderRecordsJobOnceAllPartsAreStaged) {
+  proto::ImportJob& job = *topology_.add_imports() = create_job(5);
+  job.clear_state();
+  job.clear_version();
+  std::set<std::uint64_t> job_ids;
+  EXPECT_EQ(encode_staged_parts(topology_, job_ids), "");
+  job.mutable_parts(0)->set_is_staged(true);
+  EXPECT_TRUE(encode_staged_parts(topology_, job_ids).contains(make_staged_part_key(job, job.parts(0))));
+  EXPECT_EQ(encode_staged_parts(topology_, job_ids), "");
+  job.set_state(proto::ImportJob::ABORTED);
+  EXPECT_EQ(encode_staged_parts(topology_, job_ids), "");
+  EXPECT_TRUE(job_ids.empty());
+}
+
 TEST_F(PublishedPartsTest, UpgradeRecordsEarlierJobs) {
   topology_.set_cluster_version(kMinClusterVersion);
   *topology_.add_imports() = create_job(5);
