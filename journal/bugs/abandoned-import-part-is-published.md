@@ -7,8 +7,8 @@ The new part 0 then fails with "is not empty". In the other order, it fails with
 
 **Cause.** The job name is all that joins the parts.
 
-**Why no fix exists.** The manual lets parts run in turn, on different machines, with any delay between them, and each command knows only its own files. Up to the publication, the commands above are
+**Why no fix exists with the documented commands.** This is a proof, and no change was tried. The manual lets parts run in turn, on different machines, with any delay between them, and each command knows only its own files. Up to the publication, the commands above are
 exactly those of one valid import of the old part 0 and the new part 1, which must be published. Any rule that refuses the one refuses the other: an expiry ends slow imports, and equal `snapshot_version`s
-exclude parts that were scanned separately. Only a new required argument could identify an attempt, and `--job` is already that argument.
+exclude parts that were scanned separately. Only a new required argument could identify an attempt, and `--job` is already that argument. A rule that each attempt needs a new name cannot be enforced, since nothing marks the end of the first.
 
 **Test.** `test_part_of_abandoned_attempt_is_not_published` is an expected failure.

@@ -19,11 +19,11 @@ The first form of this fix gave up on every silent writer. A tester (model-label
 After such a success, the returned writer archives the later commits before the imported rows, so the loss of the cluster during that copy costs their range:
 `test_import_during_writer_outage_is_restorable_with_later_commits` is an expected failure. Failing the command instead was the behaviour that this page describes, and breaks programs that import while a target is down.
 
-**Why no fix exists.** At that success the rows are only on the table servers. A returned writer needs time to copy them, and the cluster can be lost within that time, whatever it copies first.
-Three behaviours remain:
+**Why it stays open.** One part is proven, and the other was attempted and undone.
 
-- The command waits or fails until some writer has copied the rows. The cluster cannot tell a stopped writer from one that was retired, so every import after the retirement of an archive would fail.
-- The writer archives no later commit until it has the rows, as 0.3.0 did in effect. The same loss of the cluster then costs the range and also all later commits.
-- The writer archives the later commits at once, and a restore names the range as lost. This loses least, and is the present behaviour.
+*No fix keeps the success.* While the writer is stopped or has no target, nothing reaches the archive, so the rows are only on the table servers when the command exits.
+A returned writer needs time to copy them, and the cluster can be lost within that time, whatever it copies first. The test would pass if the writer archived no later commit until it had the rows, as 0.3.0 did in effect.
+The same loss of the cluster would then cost the range and also all later commits. An ordinary commit that is acknowledged during the outage is equally unprotected until the writer has caught up.
 
-An ordinary commit that is acknowledged while the writer is stopped is equally unprotected until the writer has caught up.
+*Withholding the success does prevent the loss, and was the first form of the wait* for a writer without a target. It is this page's bug: it broke programs that import while a target is down, which 0.3.0 allows and an existing test requires.
+It was not tried for a stopped writer, where it breaks the same programs. The cluster also cannot tell a stopped writer from a retired one, so every later import would fail until a new command removed that archive.

@@ -1,5 +1,6 @@
 """`tillerkv restore --lost-shards`."""
 
+import contextlib
 import random
 import re
 import resource
@@ -71,6 +72,65 @@ def test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill(start_clu
         wait_for_follower_report(standby)
         assert require_success(standby, "promote", "--force", "--timeout", 240)["lost_ranges"] == []
     assert read_rows(standby) == read_rows(source)
+
+
+def import_row_below_key(cluster, directory, key):
+    """A backup from before this call can refill the range of `key` only with --force."""
+    path = write_file(directory / "rows.jsonl", [(key + b"/imported", b"")])
+    require_success(cluster, "import", "--prefix", key.decode() + "/", path)
+
+
+def test_forced_promotion_stops_before_uncopied_forced_refill(start_cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def archive_imported_row(cluster, key):
+            stack.close()
+            import_row_below_key(cluster, tmp_path, key)
+            archive = tmp_path / f"archive-{cluster.directory.name}"
+            return archive, stack.enter_context(start_archiver(cluster, archive))
+
+        setup = kill_user_shard(start_cluster, tmp_path, archive_imported_row)
+        source, standby, (archive, archiver) = setup.cluster, start_cluster(), setup.result
+        stack.enter_context(BackgroundCommand(standby, "restore", archive, "--follow"))
+        wait_until(lambda: standby.get_status().get("is_standby_cluster"), "the first load", timeout=300)
+        # The limit lets the writer store the log, and no file of the refilled rows.
+        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
+        declare_disks_lost(source, setup.shard["replicas"])
+        command = ("restore", setup.backup, "--lost-shards", "--force")
+        with run_until_report(source, "waiting until they are archived", *command):
+            pass
+        require_success(source, "set", "later", "value")
+        wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
+        archiver.kill()
+        wait_for_follower_report(standby)
+        assert require_success(standby, "promote", "--force", "--timeout", 240)["lost_ranges"] == []
+    # The original cluster never held both the imported row and the later one.
+    assert dict(read_rows(standby)) == setup.rows | {setup.key + b"/imported": b""}
+
+
+def test_abort_ends_forced_and_exact_refill(start_cluster, tmp_path):
+    def back_up_imported_row(cluster, key):
+        import_row_below_key(cluster, tmp_path, key)
+        backup = tmp_path / f"exact-{cluster.directory.name}"
+        require_success(cluster, "backup", backup)
+        return backup
+
+    setup = kill_user_shard(lambda *options: start_cluster(*options, "--nodes", 1), tmp_path, back_up_imported_row)
+    cluster, job_names = setup.cluster, []
+    declare_disks_lost(cluster, setup.shard["replicas"])
+    # The pattern matches ImportRequest.step = FINISH_PART and the next two fields, so each job stays active.
+    with start_node_proxy(cluster.nodes[0], re.compile(rb"(?s)\x08\x03\x10.\x1a.{1,5}lost-shards")) as proxy:
+        cluster.wait_for_leader()
+        for backup in (setup.backup, setup.result, setup.backup):
+            command = [BINARY, "restore", backup, "--lost-shards", "--force", "--addresses", proxy.address]
+            with subprocess.Popen(command) as refill:
+                try:
+                    wait_until(lambda: cluster.wait_for_leader()["imports"], "the reservation", timeout=300)
+                finally:
+                    refill.kill()
+            job_names.append(require_success(cluster, "restore", backup, "--lost-shards", "--abort")["job"])
+            wait_until(lambda: not cluster.wait_for_leader()["imports"], "the end of the job")
+    assert [name.rpartition("-")[0] for name in job_names] == ["lost-shards", "lost-shards-exact", "lost-shards"]
 
 
 def test_live_log_replaces_missing_log_file_that_no_writer_has_marked(start_cluster, tmp_path):
