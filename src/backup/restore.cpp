@@ -9,6 +9,7 @@
 #include "archive/manifest.h"
 #include "backup/system_rows.h"
 #include "common/bytes.h"
+#include "protocol/published_parts.h"
 #include "protocol/restore_state.h"
 
 namespace tillerkv {
@@ -19,7 +20,7 @@ using Restore = proto::AdminRequest::Restore;
 constexpr Duration kBeginRetryDelay = 50ms;
 constexpr Duration kEmptinessReadTimeout = 2s;
 
-// Returns a current version, if the cluster has no row at it.
+// Returns a current version, if the cluster has no row at it but the records of imports that were never published.
 Result<Version> find_empty_version(const client::RawClient& client) {
   Result<Version> version = client.confirm_version().wait();
   RETURN_IF_ERROR(version);
@@ -28,6 +29,10 @@ Result<Version> find_empty_version(const client::RawClient& client) {
     RETURN_IF_ERROR(page);
     if (page->row_count() > 0) {
       const std::string_view key = ByteReader(page->rows()).read_string();
+      if (key.starts_with(kStagedPartPrefix)) {
+        begin = get_successor_key(key);
+        continue;
+      }
       return make_error(ErrorCode::invalid_argument,
                         "the cluster is not empty: it holds {}; restore into a new cluster",
                         key < kSystemKeyBegin ? "the key " + quote_key(key) : "outcomes or sessions of clients");

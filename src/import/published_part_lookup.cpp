@@ -1,5 +1,7 @@
 #include "import/published_part_lookup.h"
 
+#include <algorithm>
+
 #include "common/bytes.h"
 #include "protocol/published_parts.h"
 
@@ -30,6 +32,12 @@ Future<std::optional<proto::PublishedPart>> read_published_part(JobClient& clien
   }
 }
 
+bool overlaps_lost_range(const proto::ImportReply& state, const KeyRange& range) {
+  return std::ranges::any_of(state.lost_ranges(), [&](const proto::KeyRange& lost) {
+    return lost.begin() < range.end && range.begin < lost.end();
+  });
+}
+
 // Yields RestoreState::first_version. Only this step of a restore needs no admin role, and it advances past version 0.
 Future<Version> read_first_version(JobClient& client) {
   proto::CommitRequest request;
@@ -52,6 +60,11 @@ Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob 
   }
   // A cluster refuses reads during a full restore.
   if (!state->records_published_parts() || job.end() > kSystemKeyBegin) co_return input;
+  // Nothing can be known of earlier imports while their records are lost. Only a refill proceeds without them.
+  if (!input.part && overlaps_lost_range(*state, get_prefix_range(std::string(kPublishedPartPrefix))) &&
+      overlaps_lost_range(*state, get_job_range(job))) {
+    co_return input;
+  }
   if (!input.part) {
     auto stored = co_await read_published_part(client, key);
     CO_RETURN_IF_ERROR(stored);

@@ -19,6 +19,7 @@
 namespace tillerkv {
 
 inline constexpr std::string_view kPublishedPartPrefix = "\xff/i/";
+inline constexpr std::string_view kStagedPartPrefix = "\xff/i/s";
 
 // Identifies the input of `part` together with the name, the range and the part count of `job`.
 std::string make_published_part_key(const proto::ImportJob& job, const proto::ImportPart& part);

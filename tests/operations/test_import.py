@@ -13,7 +13,7 @@ import pytest
 import tillerkv
 from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
-from test_backup import kill_leader, read_rows, require_failure, require_success, write_rows
+from test_backup import kill_leader, read_rows, require_failure, require_success, run_command, write_rows
 from test_zones import FAST_MOVES, run_successfully
 
 
@@ -282,6 +282,35 @@ def test_part_of_abandoned_attempt_is_not_published(cluster, tmp_path):
         path = write_file(tmp_path / "new", [(b"attempt/%d" % index, b"new")])
         subprocess.run(cluster.build_command(*command, f"{index}/2", path), capture_output=True)
     assert (b"attempt/0", b"old") not in read_prefix(cluster, b"attempt/")
+
+
+def test_aborted_import_leaves_cluster_empty_for_a_restore(start_cluster, tmp_path):
+    source, target = start_cluster(), start_cluster()
+    require_success(source, "set", "key", "value")
+    require_success(source, "backup", tmp_path / "backup")
+    command = ["import", "--prefix", "gifts/", "--job", "gifts"]
+    path = write_file(tmp_path / "duplicate", [(b"gifts/a", b"1")])
+    require_success(target, *command, "--part", "0/2", path)
+    require_failure(target, *command, "--part", "1/2", path)
+    run_command(target, *command, "--abort")
+    require_success(target, "restore", tmp_path / "backup")
+    assert read_rows(target) == [(b"key", b"value")]
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the import advances to the source's own version")
+def test_import_into_original_reuses_no_version_of_restored_cluster(start_cluster, tmp_path):
+    source, restored = start_cluster(), start_cluster()
+    require_success(source, "backup", tmp_path / "backup")
+    require_success(restored, "restore", tmp_path / "backup")
+    require_success(restored, "set", "p/1", "value")
+    (tmp_path / "rows").write_bytes(subprocess.check_output(restored.build_command("scan", "--prefix", "p/")))
+    require_success(source, "import", "--prefix", "p/", tmp_path / "rows")
+    versions = {source: 0, restored: 1}
+    for _ in range(500):
+        lagging_cluster = min(versions, key=versions.get)
+        versions[lagging_cluster] = require_success(lagging_cluster, "set", "key", "value")["version"]
+        if versions[source] == versions[restored]:
+            raise ValueError(f"both clusters have issued version {versions[source]}")
 
 
 def test_repeated_empty_part_begins_no_second_import(cluster, tmp_path):

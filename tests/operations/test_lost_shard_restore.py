@@ -150,6 +150,14 @@ def test_live_log_replaces_missing_log_file_that_no_writer_has_marked(start_clus
     assert read_rows(cluster) == [(b"item/1", b"sword")]
 
 
+def test_import_refills_its_prefix_while_system_rows_are_lost(start_cluster, tmp_path):
+    cluster = start_cluster("--tables", 6)
+    assert lose_shard(cluster)["begin"] == ""
+    rows = [(b"p/1", b"value")]
+    require_success(cluster, "import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", rows))
+    assert read_rows(cluster, b"p/", b"p0") == rows
+
+
 def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):
     cluster = start_cluster("--tables", 6, *SHORT_LOG)
     require_success(cluster, "backup", tmp_path / "backup")
