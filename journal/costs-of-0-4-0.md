@@ -25,7 +25,28 @@ The same command then alternated with 5a8b994c, on a VM whose host was contended
 
 The figures follow that wait, so they could show only a large cost, and show none.
 
+It alternated once more with fd1bdfd7, on an idle VM. Every run verified its data.
+
+| | 6a666fef (0.3.0) | fd1bdfd7 |
+| --- | --- | --- |
+| Stateless peak, thousands of commits/s | 250; 296; 299 | 301; 300; 307 |
+| Median latency at 60,000 commits/s, ms | 2.6; 2.1; 2.3 | 2.3; 2.5; 2.4 |
+| p99 latency at that rate, ms | 11.5; 3.7; 4.6 | 4.6; 5.2; 4.8 |
+
 Not measured: the key parity by itself, sessions with caller-owned sequences, which now make one commit in each round trip, and cached `snapshot=True` reads, which now go to the servers.
+
+## A paused leader
+
+`python3 -m bench.failover --faults leader_paused --count 2 --cached-sessions` alternated three times on an idle VM with 32 vCPUs. No call failed, and every run verified its data.
+
+| | 6a666fef (0.3.0) | 67b6e221 |
+| --- | --- | --- |
+| Stalls of the two pauses, ms | 613, 903; 26, 64; 45, 115 | 42, 304; 67, 557; 39, 83 |
+| Worst recovery, ms | 1,800; 1,000; 300 | 0; not within the interval; not within the interval |
+| p99 latency before a pause, ms | 20 to 197 | 6 to 108 |
+
+Neither reached the 17 to 18 ms that 0.3.0 has shown before, and the latency was already high before most pauses. The stalls overlap.
+Two of this release's six pauses did not recover within their interval, against none of 0.3.0's. The cause was not examined, so **a cost in recovery is not excluded.**
 
 ## On 46 separate machines
 
