@@ -45,8 +45,17 @@ Not measured: the key parity by itself, sessions with caller-owned sequences, wh
 | Worst recovery, ms | 1,800; 1,000; 300 | 0; not within the interval; not within the interval |
 | p99 latency before a pause, ms | 20 to 197 | 6 to 108 |
 
-Neither reached the 17 to 18 ms that 0.3.0 has shown before, and the latency was already high before most pauses. The stalls overlap.
-Two of this release's six pauses did not recover within their interval, against none of 0.3.0's. The cause was not examined, so **a cost in recovery is not excluded.**
+The latency was already high before most pauses, and two of this release's six did not recover within their 4 s. So the comparison was repeated with `--count 3 --interval 15 --threads 12`.
+
+| | 6a666fef (0.3.0) | 08eebc09 |
+| --- | --- | --- |
+| Median stall, ms | 62; 18; 17 | 30; 20; 18 |
+| Worst stall, ms | 70; 18; 21 | 40; 21; 19 |
+| Worst recovery, ms | 700; 4,900; 500 | 700; 600; 700 |
+| Longest reopening of a session, ms | 1,304; 488; 468 | 1,817; 637; 637 |
+| The vCPUs' wait, s | 88; 5; 1 | 314; 9; 1 |
+
+The first pair ran on a contended host. In the other two, the median stall is 1 to 2 ms longer, and the longest reopening about a third longer.
 
 ## On 46 separate machines
 

@@ -15,7 +15,7 @@ from lost_shard_support import find_user_shard, kill_shard_replicas, kill_user_s
 from node_proxy import start_node_proxy
 from process_support import BINARY
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
-from test_backup import read_rows, require_failure, require_success, write_rows
+from test_backup import read_rows, require_failure, require_success, run_command, write_rows
 from test_import import generate_rows, write_file
 from test_standby_cluster import run_until_report, start_follower, wait_for_follower_report, wait_until_replayed
 from test_zones import FAST_MOVES, run_successfully
@@ -156,6 +156,21 @@ def test_import_refills_its_prefix_while_system_rows_are_lost(start_cluster, tmp
     rows = [(b"p/1", b"value")]
     require_success(cluster, "import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", rows))
     assert read_rows(cluster, b"p/", b"p0") == rows
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the record of the first import is lost too")
+def test_consumed_import_is_not_repeated_as_a_refill(start_cluster, tmp_path):
+    source, restored = start_cluster(), start_cluster("--tables", 6)
+    command = ("import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", [(b"p/1", b"gift")]))
+    require_success(source, *command)
+    require_success(source, "clear", "p/1")
+    require_success(source, "backup", tmp_path / "backup")
+    # Only the system rows of this cluster record the import.
+    require_success(restored, "restore", tmp_path / "backup")
+    assert lose_shard(restored)["begin"] == ""
+    exit_code, result = run_command(restored, *command)
+    if exit_code == 0:
+        raise ValueError(f"the import has applied again: {result}")
 
 
 def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):
