@@ -28,3 +28,17 @@ No second tester saw the row store's last fixes (0253852d, f9ce13f2, 7d2faf75, 9
 
 The 161 scripts of 0.3.0's bugs ran again on 31df49d9, on an overloaded machine. 158 passed, none failed, and three did not get past their set-up. Those for overlapping damage and for imports that starve a rebuild then passed alone.
 The one for `purge` triggers a compaction in its own set-up, also on 0.3.0. An adapted copy fails on 0.3.0, and passed on 779e0612.
+
+## The third round
+
+Three new testers took [the core](core-at-d84e89ae.md), [the clients](clients-at-d84e89ae.md) and [the operator's tools](operator-tools-at-d84e89ae.md) at d84e89ae, including the fixes that no tester had seen, and found 16 bugs.
+Others then attacked the fixes to [the servers](servers-at-c43b1383.md), [the clients](python-shutdown-and-test-repairs.md), [the archives](archives-third-round.md), and [the last fixes](final-fixes-third-round.md). Each found a regression, and those are fixed.
+
+The scripts of earlier bugs ran on fd1bdfd7, on an overloaded machine.
+
+| Scripts | Passed | The others |
+| --- | --- | --- |
+| 161 of the bugs of 0.3.0 | 158 | Two failed their set-up by [a regression](../bugs/import-cannot-refill-without-system-rows.md), and one because a table was not spread over its servers. All three passed on d628e9af. |
+| 110 of earlier bugs | 107 | The one that needs `trust` still fails. One had no verdict, as before. One did not balance its shards in its set-up, and passed on d628e9af. |
+
+The two `chaos` commands above ran once each on d628e9af, beside other tests, and all five promises held. The first made 1,985,306 commits through 8 faults. The second lost 6 table servers, and its longest outage was 626 ms.
