@@ -534,6 +534,7 @@ This review is model-labelled. Its model wrote none of the changes, and made the
 | `test_writer_outlasts_an_outage_at_its_start` | Its commit preceded the archive's first snapshot in 16 of 16 runs, and another version followed in 2. By inference, that version came first in the failed run, so the commit's own was never restorable. | It commits once the archive has a version, so the writer must also archive the log. |
 | `test_follower_refills_lost_range_of_standby_cluster_before_promotion` | [A bug of `promote`](bugs/promotion-fails-beside-refill.md). | None |
 | `rows` with ThreadSanitizer | At a load average of about 150, one of its 12 shards exceeded CTest's 600 s while its tests still progressed. It held two of the three longest tests, of 215 and 164 s. | 24 shards, with the same tests and timeout. |
+| `test_forced_restore_is_repeated_after_its_gap_has_closed` | The same error, despite that change. With a delay of 1 s before the kill, 2 of 16 runs failed. By inference, the restore had learned the node's earlier address and bypassed the proxy, which may also explain the first failure. | The proxy takes the node's only advertised address. With the delay, 96 of 96 runs passed. |
 | `chaos` with `lose-table` and with zone faults | Not reproduced: 6 and 4 runs passed with all processes on one core of a busy machine. | None |
 
 ## Model comparisons on real processes

@@ -15,15 +15,17 @@ def has_peer_closed(connection):
 
 @contextlib.contextmanager
 def start_node_proxy(node, request_pattern):
-    """Makes `node` advertise a proxy, which discards requests with `request_pattern` until `allows_request` is set.
+    """Puts a proxy at the address of `node`, which discards requests with `request_pattern` until `allows_request`.
 
+    The node listens on an address that no client learns. The cluster may still list any that it has advertised.
     It always discards those of a closed connection: a killed process can leave a repetition unread in the socket.
     """
     host, port = node.address.split(":")
+    hidden_host, original_argv = "127.0.0.2", node.argv
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self):
-            with contextlib.suppress(OSError), socket.create_connection((host, int(port))) as upstream:
+            with contextlib.suppress(OSError), socket.create_connection((hidden_host, int(port))) as upstream:
                 peers = {self.request: upstream, upstream: self.request}
                 while data := (source := select.select(peers, [], [])[0][0]).recv(1 << 16):
                     is_match = source is self.request and request_pattern.search(data)
@@ -32,14 +34,21 @@ def start_node_proxy(node, request_pattern):
                         return
                     peers[source].sendall(data)
 
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as proxy:
-        proxy.daemon_threads, proxy.allows_request, proxy.has_discarded_request = True, False, threading.Event()
-        proxy.address = f"127.0.0.1:{proxy.server_address[1]}"
+    class Proxy(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+        request_queue_size = 128
+
+    node.stop_process()
+    node.argv = [*original_argv, "--advertise", node.address]
+    node.argv[node.argv.index("--listen") + 1] = f"{hidden_host}:{port}"
+    with Proxy((host, int(port)), Handler) as proxy:
+        proxy.address, proxy.allows_request, proxy.has_discarded_request = node.address, False, threading.Event()
         threading.Thread(target=proxy.serve_forever).start()
         try:
-            node.stop_process()
-            node.argv += ["--advertise", proxy.address]
             node.start_if_stopped()
             yield proxy
         finally:
             proxy.shutdown()
+    node.stop_process()
+    node.argv = original_argv
+    node.start_if_stopped()
