@@ -601,3 +601,14 @@ lines of a test.
 | `test_competing_consumers_apply_each_message_once_across_a_failover` | Not proven. Twice its 600 commits took over 60 s instead of 3 s, and consumers were still handling messages. The test above was over 10 times slower than usual in both runs. 12 runs with suspended threads took 59 s together | Its poll reads one row instead of the whole queue |
 | `test_gaps_start_new_intervals` | After a slow copy had pinned a version, each poll's `get --version` pinned a newer one for 60 s, so none ever expired. With a pin forced, it timed out after 180 s | It polls the servers' horizons, and reads once. With the same pin it passed in 70 s |
 | `test_deletion_frees_full_row_disks` | One replica lagged when the disks were filled, so the filler took the space of its unapplied rows, and the deletion could not free 100 MiB. With that lag forced, it failed in 2 of 2 runs | It fills the disks after every replica has applied the rows. With the same lag it passed in 2 of 2 |
+
+## Reads of the files of running servers
+
+CI failed once at d600c529, in `test_abort_frees_the_range_and_the_files`. It counted staged files with a recursive `Path.glob`, which raised `FileNotFoundError`
+when the server deleted a temporary directory of its history during the listing. A model then read every listing in the Python tests.
+
+| Tests | Race | Change |
+| --- | --- | --- |
+| Those of staged files, of damaged files, and the model comparisons | A directory vanishes during a listing | `list_server_files` skips it, and staged files are listed by their exact path |
+| `test_repair.py` | By inspection: a compaction or a trim deletes a listed file | That file is skipped. The tests still require that a file held the value |
+| `test_servers_without_log_take_their_health_from_log_members` | By inspection: one read of `/proc/net/tcp` can repeat or omit a socket while others open and close | It counts distinct sockets, and repeats the read until it shows the three connections |

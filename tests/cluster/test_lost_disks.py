@@ -9,6 +9,7 @@ import pytest
 import tillerkv
 from cluster_harness import TIMEOUT, get_option
 from local_cluster import wait_until
+from process_support import list_server_files
 
 
 def flip_bits(path):
@@ -68,9 +69,9 @@ def test_damaged_files_are_rebuilt(cluster, damage_file):
     cluster.wait_for_flush(table)
     with cluster.run_load():
         for pattern in patterns:
-            wait_until(lambda: list(Path(table.data_dir).glob(pattern)), f"creation of {pattern}")
+            wait_until(lambda: list_server_files(table, pattern), f"creation of {pattern}")
             table.stop_process()
-            paths = list(Path(table.data_dir).glob(pattern))
+            paths = list_server_files(table, pattern)
             assert paths, pattern
             for path in paths:
                 damage_file(path)

@@ -1,5 +1,6 @@
 """Scrubs and repairs copy only what was lost."""
 
+import contextlib
 import json
 import os
 import signal
@@ -7,6 +8,7 @@ from pathlib import Path
 
 from cluster_harness import MEBIBYTE, create_value, enable_fault
 from local_cluster import wait_until
+from process_support import list_server_files
 
 ROW_BYTES = 1000
 
@@ -32,8 +34,8 @@ def run_scrub(cluster, *arguments, exit_code=0):
 def flip_value_bit(table, key):
     """Returns whether a table file held the value of `key`."""
     is_flipped = False
-    for path in Path(table.data_dir, "rows/newest").glob("*.sst"):
-        with path.open("r+b") as file:
+    for path in list_server_files(table, "rows/newest/*.sst"):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             content = file.read()
             if (offset := content.find(create_value(key, ROW_BYTES))) >= 0:
                 os.pwrite(file.fileno(), bytes([content[offset] ^ 1]), offset)
@@ -58,8 +60,8 @@ def test_scrub_repairs_flipped_bit_in_unread_row(cluster):
 
 def flip_log_bit(table, value):
     """Returns whether a log segment held `value`."""
-    for path in Path(table.data_dir, "log").glob("segment-*"):
-        with path.open("r+b") as file:
+    for path in list_server_files(table, "log/segment-*"):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             if (offset := file.read().find(value)) >= 0:
                 os.pwrite(file.fileno(), bytes([value[0] ^ 1]), offset)
                 os.fsync(file.fileno())

@@ -2,9 +2,9 @@
 
 import contextlib
 import os
-import pathlib
 
 from local_cluster import wait_until
+from process_support import list_server_files
 from row_model import TIMEOUT, UNIQUE_VALUE_BYTES
 from test_backup import run_command
 
@@ -18,7 +18,7 @@ def damage_value(table, pattern, value):
     """Inverts the first byte of `value` in each file that matches `pattern`. Returns the number of those files."""
     assert len(value) >= UNIQUE_VALUE_BYTES
     file_count = 0
-    for path in pathlib.Path(table.data_dir).glob(pattern):
+    for path in list_server_files(table, pattern):
         # A compaction can delete the file.
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             if (offset := file.read().find(value)) >= 0:

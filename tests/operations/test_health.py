@@ -264,7 +264,8 @@ def count_connections(source, target):
             inodes.add(os.readlink(path))
     port = f":{int(target.address.split(':')[1]):04X}"
     sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    return sum(fields[2].endswith(port) and f"socket:[{fields[9]}]" in inodes for fields in sockets)
+    # While other sockets open and close, one read of that file can repeat or omit a line.
+    return len(inodes & {f"socket:[{fields[9]}]" for fields in sockets if fields[2].endswith(port)})
 
 
 def test_servers_without_log_take_their_health_from_log_members(start_cluster):
@@ -274,7 +275,7 @@ def test_servers_without_log_take_their_health_from_log_members(start_cluster):
     for server in cluster.servers:
         wait_for_readiness(server, 200)
     # One connection leads to each server of --tables, and the queries need two more.
-    assert count_connections(cluster.tables[0], second) >= 3
+    wait_until(lambda: count_connections(cluster.tables[0], second) >= 3, "the queries of a log member")
     wait_until(lambda: count_connections(first, second) == 1, "the end of the queries between servers without a log")
     second.stop_process()
     for server in (first, cluster.nodes[0]):

@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import gzip
 import json
-import pathlib
 import random
 import signal
 import subprocess
@@ -13,6 +12,7 @@ import pytest
 import tillerkv
 from archive_support import start_archiver, wait_for_version
 from local_cluster import wait_until
+from process_support import list_server_files
 from test_backup import kill_leader, read_rows, require_failure, require_success, run_command, write_rows
 from test_zones import FAST_MOVES, run_successfully
 
@@ -42,7 +42,7 @@ def read_prefix(cluster, prefix):
 
 
 def count_staged_files(cluster):
-    return sum(len(list(pathlib.Path(table.data_dir).glob("**/staged/*"))) for table in cluster.tables)
+    return sum(len(list_server_files(table, "rows/staged/*")) for table in cluster.tables)
 
 
 @contextlib.contextmanager
@@ -486,7 +486,7 @@ def test_damaged_staged_file_of_one_replica_is_replaced(start_cluster, tmp_path)
     require_success(cluster, *command, "0/2", write_file(tmp_path / "first", rows[:100]))
     table = cluster.tables[0]
     table.stop_process()
-    (path,) = pathlib.Path(table.data_dir).glob("**/staged/*")
+    (path,) = list_server_files(table, "rows/staged/*")
     content = bytearray(path.read_bytes())
     content[100] ^= 0xFF
     path.write_bytes(content)

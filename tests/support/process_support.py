@@ -1,6 +1,7 @@
 """What the tests that run the tillerkv binary share."""
 
 import contextlib
+import glob
 import pathlib
 import random
 import socket
@@ -33,6 +34,11 @@ def find_base_port():
                 reservations.pop(0).close()
             return base_port
     raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
+
+
+def list_server_files(table, pattern):
+    """Unlike `Path.glob`, tolerates a directory that the running server deletes during the listing."""
+    return [pathlib.Path(table.data_dir, name) for name in glob.glob(pattern, root_dir=table.data_dir)]
 
 
 def run_binary(*arguments, text=True, **options):
