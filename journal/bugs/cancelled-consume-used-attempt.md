@@ -7,3 +7,4 @@ Found by a model acting as tester (model-labelled).
   in a cached session, the run also waits outside it. It then ended as `cancelled`, which counts, like a handler that calls `sys.exit`.
 - **Fix.** `consume` receives the cancellation first, and releases the claims of its unfinished runs before they end.
 - **Test.** `test_cancellation_between_two_attempts_of_a_run_uses_no_attempt`. It cancels twice, because a first claim has since become provisional, which hid the bug from one cancellation.
+- **Cost.** None was measured. The added work runs only when `consume` is cancelled.

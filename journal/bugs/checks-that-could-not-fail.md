@@ -12,3 +12,5 @@ Found by a model acting as tester (model-labelled), by reading the tests.
 
 `chaos record` still opens no lease. It runs on a user's cluster, whose engines would adopt the actors of its ended leases.
 On real processes nothing checks that a renewed lease stays live, because the machine may pause the client.
+
+**Cost.** Each seeded safeguard test runs its violating seed twice, and `chaos` also renews leases. Servers and clients are unchanged.

@@ -13,3 +13,5 @@ A member that receives 0.8 MB/s of a load of 2 MB/s can keep its lag only if the
 | The member skips to the records that the shard replicas have not flushed | Not built. It discards its older records too. After that has happened to each member in turn, no log holds the retained history, and the archive has a gap |
 | The member copies from a peer | Not built. It would pass the first test, which limits only the leader's link, and would not help a slow disk or network card |
 | The member acknowledges new records before its backlog | Not built. An election must then merge the voters' logs, instead of adopting the longest |
+
+**Cost.** None, since no change was kept.

@@ -7,3 +7,4 @@
 - **Proof:** In both runs, the node has three silent seeds, and a cluster with its ID, which knows its address and has drained two of those seeds, introduces itself. A rule that joins in one run joins in the other.
   The refusal loses no data, and the capture does.
 - **Tests:** `ReplacedSeedsTest.NodeJoinsDespiteUnrecordedSeed` is an expected failure. `CopiedClusterIdTest.EarlierClusterCapturesNoNodeWithOneUnrecordedSeed` is the other run, and fails with the attempt.
+- **Cost:** None, since no change was kept.
