@@ -14,5 +14,5 @@ If the promotion is interrupted, a plain `promote` refuses the standby, and the 
 
 **Tests.** `test_forced_promotion_keeps_commits_after_uncopied_import`, `test_range_of_crossed_import_is_reported_as_lost_or_loaded_later`.
 
-**Cost and limits.** If the follower has stopped at a gap, `promote --force` waits for its `--timeout` first. The crossing ends before an import that [replaces rows](forced-promotion-erases-held-rows.md), before one of outcomes and sessions,
+**Cost and limits.** If the follower has stopped at a gap, `promote --force` waits for its `--timeout` first. The crossing ends before a [forced refill](forced-promotion-erases-held-rows.md), before one of outcomes and sessions,
 which a full restore refuses too, and once the bounds of the skipped ranges take 15,000 bytes.

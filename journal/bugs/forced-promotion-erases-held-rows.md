@@ -16,12 +16,16 @@ It still stops before a forced one (`test_forced_promotion_stops_before_uncopied
 
 **Cost and limits.** A crossing takes one more commit and one read for each import. `restore --lost-shards --abort` of 0.3.0 does not know the new job name, and a refill that 0.3.0 began is started again instead of resumed.
 
-The commits after an uncopied prefix restore, or a refill that needed `--force` or ran with 0.3.0, are given up, and only a full restore with `--force` has them: `test_forced_promotion_keeps_commits_after_uncopied_prefix_restore` is an expected failure.
+**Prefix restores.** Stopping before one cost the later commits of all other keys, so the follower [crosses it again](forced-promotion-stops-at-prefix-restore.md), and that page's test replaced this page's first.
 
-**Why no promotion can keep them correctly.** The archive has neither the restored rows nor their source, which may be any backup. Take two histories that restore `p/` from different backups, one with the item `p/sword` and one without,
-and then commit the same writes. Their archives and standbys are equal, so the promoted clusters are equal, and one of the two has gained or lost the sword. The last state that is right for both precedes the restore.
-Only the choice of the wrong state remains. Clearing the range was tried, and is this page's bug. Keeping the old rows would pass both tests, but serves each item that the restore had removed beside its later owner's copy.
-Stopping destroys nothing, since the later commits stay in the archive.
+**Forced refills (open).** The commits after an uncopied refill that needed `--force` or ran with 0.3.0 are given up, and only a full restore with `--force` has them.
+The archive has neither the refilled rows nor their source, which may be any backup. Take two histories that refill a range from different backups, one with a sword and one without,
+and then commit the same writes. Their archives and standbys are equal, so the promoted clusters are equal, and one of the two has gained or lost the sword. The last state that is right for both precedes the refill.
+Only the choice of the loss remains. Clearing the range was tried, and is this page's bug: the range is no prefix and can be most of the cluster, and no command can load it into the promoted cluster.
+Keeping the old rows serves each item that the refill had removed beside its later owner's copy. Stopping destroys nothing, since the later commits stay in the archive.
 
-This proves that no change to the follower or to `promote` can fix it, and one such change failed. It does not exclude a writer that copies the staged rows before their publication, which would remove the interval while a writer runs.
+This does not exclude a writer that copies the staged rows before their publication, which would remove the interval while a writer runs.
 That needs reads of staged files and a new archive format, and was not attempted.
+
+**Present tests.** `test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill`, `test_forced_promotion_stops_before_uncopied_forced_refill`, `test_abort_ends_forced_and_exact_refill`,
+and the expected failure `test_forced_promotion_keeps_commits_after_uncopied_forced_refill`.

@@ -13,5 +13,5 @@
 **Cost.** Such a standby cannot be promoted until a writer has ended the gap.
 
 **A missing row file.** A tester (model-labelled) found that the guard looked only at holes in the log. With the file of an import missing, the reload deleted the only copy of 200 rows.
-The follower now reloads without its cursor only if the archive can restore the last version of its log, whatever the kind of gap. So it also waits for the copy of an import.
+The follower now waits for the gap of any damaged file, but [not for other gaps](standby-without-cursor-waits-at-every-gap.md).
 The test is `test_standby_without_cursor_keeps_rows_of_missing_row_file`.

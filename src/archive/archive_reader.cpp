@@ -64,7 +64,8 @@ class Reader final : public ArchiveReader {
             get_manifest().list_log_intervals(),
             header.instance_id(),
             get_manifest().get_history_point(),
-            get_manifest().list_partial_intervals()};
+            get_manifest().list_partial_intervals(),
+            get_manifest().find_last_damaged_version()};
   }
 
   Result<ArchiveSummary> refresh_summary() const override {

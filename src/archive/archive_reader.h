@@ -44,6 +44,9 @@ struct ArchiveSummary {
   // As `intervals`, with the versions of which only a part is restorable: the ranges of imports that are not copied yet
   // are lost partitions, and a read that needs a damaged block fails. While a writer runs, their partitions can change.
   std::vector<RestorableInterval> partial_intervals;
+  // The last version inside the gap of a damaged or missing file, or 0. Only such a gap has versions that were
+  // restorable before.
+  Version last_damaged_version = 0;
 };
 
 // The unit of parallel work. The counts are those of its row files, without the log, so read_rows may yield any amount.

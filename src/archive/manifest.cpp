@@ -215,4 +215,12 @@ std::vector<LogInterval> ArchiveManifest::list_log_intervals() const {
   return intervals;
 }
 
+Version ArchiveManifest::find_last_damaged_version() const {
+  Version version = 0;
+  for (const proto::ArchiveGap& gap : get_state().gaps()) {
+    if (gap.is_damage()) version = std::max(version, gap.end_version() == 0 ? UINT64_MAX : gap.end_version() - 1);
+  }
+  return std::min(version, get_state().last_version());
+}
+
 }  // namespace tillerkv

@@ -57,6 +57,7 @@ class ArchiveManifest {
   std::vector<RestorableInterval> list_intervals() const;
   std::vector<RestorableInterval> list_partial_intervals() const;
   std::vector<LogInterval> list_log_intervals() const;
+  Version find_last_damaged_version() const;
   // As in ArchiveReader.
   std::vector<std::pair<Version, Version>> list_lost_versions() const;
 

@@ -152,8 +152,8 @@ class Follower {
     }
   }
 
-  // Replays the log alone, and leaves the range of each import empty. It stops before an import that replaces rows,
-  // since the standby cluster may hold the only usable copy of those, unless they equal the imported ones.
+  // Replays the log alone, and leaves the range of each import or prefix restore empty. It stops before an inexact
+  // refill of a range with rows: the standby cluster's rows are more complete, and no command could reload that range.
   Result<void> cross_gap(Version log_end) {
     options_.report_progress(fmt::format("a forced promotion crosses the gap after version {}", cursor_.version()));
     const auto skip_import = [this](const ArchivedCommit& commit) -> Result<void> {
@@ -162,9 +162,10 @@ class Follower {
       }
       const KeyRange range = get_imported_range(commit);
       cursor_.set_version(commit.version - 1);
-      const Result<bool> replaces_rows = has_rows(range);
-      RETURN_IF_ERROR(replaces_rows);
-      if (!*replaces_rows && add_skipped_range(range, cursor_)) return add_commit(commit);
+      const bool is_prefix_restore = commit.annotation == derive_job_name("restore", range);
+      const Result<bool> must_keep_rows = is_prefix_restore ? Result<bool>(false) : has_rows(range);
+      RETURN_IF_ERROR(must_keep_rows);
+      if (!*must_keep_rows && add_skipped_range(range, cursor_)) return add_commit(commit);
       unskippable_version_ = commit.version;
       return make_error(ErrorCode::cancelled, "the import at version {} cannot be skipped", commit.version);
     };
@@ -233,9 +234,8 @@ class Follower {
       return make_error(ErrorCode::unavailable, "the archive cannot restore version {} or a later one",
                         cursor_.version());
     }
-    // Without its cursor, the standby cluster may be at any version of the archive's log. It may then hold the only
-    // copy of what a gap lacks.
-    if (const Version version = summary.log_intervals.back().last_version;
+    // Without its cursor, the standby cluster may hold the only copy of what a damaged file contained.
+    if (const Version version = summary.last_damaged_version;
         is_cursor_lost_ && version > summary.intervals.back().max_version) {
       return make_error(
           ErrorCode::unavailable,

@@ -166,7 +166,12 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
                                                        bool allows_gaps, const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
   // This query needs the admin role, unlike the import of a range without system rows.
-  RETURN_IF_ERROR(read_restore_state(client));
+  const Result<RestoreState> state = read_restore_state(client);
+  RETURN_IF_ERROR(state);
+  if (state->is_standby) {
+    return make_error(ErrorCode::invalid_argument,
+                      "this is a standby cluster, whose lost ranges only `restore --follow` refills");
+  }
   const Result<proto::ImportReply> imports = query_imports(client).wait();
   RETURN_IF_ERROR(imports);
   RETURN_IF_ERROR(check_backup_history(client, archive.get_summary()));

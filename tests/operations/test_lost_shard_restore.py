@@ -17,7 +17,14 @@ from process_support import BINARY
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
 from test_backup import read_rows, require_failure, require_success, run_command, write_rows
 from test_import import generate_rows, write_file
-from test_standby_cluster import run_until_report, start_follower, wait_for_follower_report, wait_until_replayed
+from test_standby_cluster import (
+    archive_in_new_log_files,
+    archive_uncopied_import,
+    run_until_report,
+    start_follower,
+    wait_for_follower_report,
+    wait_until_replayed,
+)
 from test_zones import FAST_MOVES, run_successfully
 
 
@@ -80,11 +87,16 @@ def import_row_below_key(cluster, directory, key):
     require_success(cluster, "import", "--prefix", key.decode() + "/", path)
 
 
-def test_forced_promotion_stops_before_uncopied_forced_refill(start_cluster, tmp_path):
+def promote_after_uncopied_forced_refill(start_cluster, tmp_path):
+    """Returns the rows from before the refill, and those of the promoted cluster."""
+    large_value = random.randbytes(500_000)
     with contextlib.ExitStack() as stack:
 
         def archive_imported_row(cluster, key):
             stack.close()
+            # The refilled range may hold no other row, and its file must exceed the writer's limit.
+            with tillerkv.connect(cluster.addresses) as db:
+                write_rows(db, [(key, large_value)])
             import_row_below_key(cluster, tmp_path, key)
             archive = tmp_path / f"archive-{cluster.directory.name}"
             return archive, stack.enter_context(start_archiver(cluster, archive))
@@ -104,8 +116,19 @@ def test_forced_promotion_stops_before_uncopied_forced_refill(start_cluster, tmp
         archiver.kill()
         wait_for_follower_report(standby)
         assert require_success(standby, "promote", "--force", "--timeout", 240)["lost_ranges"] == []
+    return setup.rows | {setup.key: large_value, setup.key + b"/imported": b""}, dict(read_rows(standby))
+
+
+def test_forced_promotion_stops_before_uncopied_forced_refill(start_cluster, tmp_path):
+    expected_rows, promoted_rows = promote_after_uncopied_forced_refill(start_cluster, tmp_path)
     # The original cluster never held both the imported row and the later one.
-    assert dict(read_rows(standby)) == setup.rows | {setup.key + b"/imported": b""}
+    assert promoted_rows == expected_rows
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="a follower does not cross a refill that needed --force")
+def test_forced_promotion_keeps_commits_after_uncopied_forced_refill(start_cluster, tmp_path):
+    _, promoted_rows = promote_after_uncopied_forced_refill(start_cluster, tmp_path)
+    assert promoted_rows[b"later"] == b"value"
 
 
 def test_abort_ends_forced_and_exact_refill(start_cluster, tmp_path):
@@ -348,6 +371,56 @@ def test_standby_without_cursor_keeps_rows_of_missing_row_file(start_cluster, tm
             assert b"could undo" in next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
         finally:
             follower.kill()
+
+
+def test_standby_without_cursor_is_promoted_after_uncopied_import(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        pass
+    archive_uncopied_import(source, archive, tmp_path)
+    lose_shard(standby)
+    with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
+        try:
+            assert b"loaded" in next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+            wait_for_follower_report(standby)
+            result = require_success(standby, "promote", "--force", "--timeout", 240)
+        finally:
+            follower.kill()
+    assert result["lost_ranges"] == [{"begin": "p/", "end": "p0"}]
+    assert read_rows(standby) == [row for row in read_rows(source) if not row[0].startswith(b"p/")]
+
+
+@pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="a reload could undo the commits of the missing file")
+def test_standby_without_cursor_is_reloaded_despite_open_damage_gap(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster("--tables", 6), tmp_path / "archive"
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, [(b"row", random.randbytes(500_000))])
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        pass
+    for path in archive_in_new_log_files(source, archive, "set", "key", "value"):
+        path.unlink()
+    # The limit lets the writer mark the files, and not copy the rows.
+    command = ["prlimit", "--fsize=200000", *source.build_command("backup", archive, "--continuous")]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as writer:
+        try:
+            assert any("is missing" in line for line in writer.stderr)
+        finally:
+            writer.kill()
+    lose_shard(standby)
+    with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
+        try:
+            report = next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+        finally:
+            follower.kill()
+    if b"could undo" in report:
+        raise ChildProcessError(report)
+
+
+def test_refill_of_standby_cluster_is_refused_as_invalid(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        exit_code, result = run_command(standby, "restore", archive, "--lost-shards")
+    assert exit_code == 2 and "restore --follow" in result["error"]["message"]
 
 
 def test_forced_promotion_lists_range_that_standby_cluster_has_lost(start_cluster, tmp_path):

@@ -230,8 +230,7 @@ def archive_uncopied_import(source, archive, tmp_path):
         wait_until(lambda: read_lines("history", archive, "--prefix", "q"), "the archiving of the commit")
 
 
-def promote_after_uncopied_prefix_restore(start_cluster, tmp_path):
-    """Returns the rows of p/ that the standby cluster held, and all its rows after a forced promotion."""
+def test_forced_promotion_keeps_commits_after_uncopied_prefix_restore(start_cluster, tmp_path):
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
     rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
     with tillerkv.connect(source.addresses) as db:
@@ -239,27 +238,26 @@ def promote_after_uncopied_prefix_restore(start_cluster, tmp_path):
     require_success(source, "backup", tmp_path / "backup")
     require_success(source, "set", "p/mistake", "value")
     held_rows = read_rows(source, b"p/")
+    command = ("restore", tmp_path / "backup", "--prefix", "p/", "--yes")
     with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
         resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (2_000_000, 2_000_000))
-        with BackgroundCommand(source, "restore", tmp_path / "backup", "--prefix", "p/", "--yes"):
+        with BackgroundCommand(source, *command):
             wait_until(lambda: read_rows(source, b"p/") == rows, "the publication", timeout=300)
         require_success(source, "set", "later", "value")
         wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
         archiver.kill()
         wait_for_follower_report(standby)
-        require_success(standby, "promote", "--force", "--timeout", 240)
-    return held_rows, dict(read_rows(standby))
+        result = require_success(standby, "promote", "--force", "--timeout", 240)
+    assert dict(read_rows(standby))[b"later"] == b"value"
+    assert result["lost_ranges"] == [{"begin": "p/", "end": "p0"}]
+    assert read_rows(standby) == [row for row in read_rows(source) if not row[0].startswith(b"p/")]
 
-
-def test_forced_promotion_keeps_rows_that_an_uncopied_prefix_restore_replaces(start_cluster, tmp_path):
-    held_rows, promoted_rows = promote_after_uncopied_prefix_restore(start_cluster, tmp_path)
-    assert [key for key, value in held_rows if promoted_rows.get(key) != value] == []
-
-
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="a follower does not cross an import that replaces its rows")
-def test_forced_promotion_keeps_commits_after_uncopied_prefix_restore(start_cluster, tmp_path):
-    _, promoted_rows = promote_after_uncopied_prefix_restore(start_cluster, tmp_path)
-    assert promoted_rows[b"later"] == b"value"
+    # The promoted cluster can load both the replaced rows and the restored ones.
+    version = require_success(standby, "restore", archive, "--verify-only")["max_version"]
+    require_success(standby, "restore", archive, "--prefix", "p/", "--version", version, "--yes", "--force")
+    assert read_rows(standby, b"p/") == held_rows
+    require_success(standby, *command, "--force")
+    assert read_rows(standby) == read_rows(source)
 
 
 def has_crossed_after_interrupted_promotion(standby, follower):

@@ -18,8 +18,9 @@ Result<ExitCode> run_promote(const TransferArguments& arguments, bool is_forced,
   std::string exceptions;
   for (const proto::KeyRange& range : cursor.skipped_ranges()) {
     lost_ranges.push_back({{"begin", encode_text(range.begin())}, {"end", encode_text(range.end())}});
-    exceptions += fmt::format("\nlost: the rows in {}, which were imported, and which the writer had not copied",
-                              quote_range({range.begin(), range.end()}));
+    exceptions +=
+        fmt::format("\nlost: the rows in {}, which an import or a restore wrote, and the writer had not copied",
+                    quote_range({range.begin(), range.end()}));
   }
   for (const KeyRange& range : position->lost_ranges) {
     lost_ranges.push_back({{"begin", encode_text(range.begin)}, {"end", encode_text(range.end)}});

@@ -1,0 +1,19 @@
+# A forced promotion gave up all commits after an uncopied prefix restore
+
+**Found by** a model (model-labelled), as the cost of [another fix](forced-promotion-erases-held-rows.md). It was a known issue.
+
+**How it showed.** The original cluster was lost while its writer copied a prefix restore. `promote --force` lacked the later commits to all other keys, although the archive had them, and served the rows that the restore had replaced.
+
+**Cause.** The follower crossed no import whose range had rows in the standby.
+
+**Fix.** It crosses a prefix restore, which it recognizes by the job name in the log. The prefix is then empty and listed in `lost_ranges`, as after a full restore with `--force`.
+
+This reverses the other fix for prefix restores. No promoted cluster can have the restored rows, since the archive lacks them, so it must lack either that prefix or the later commits.
+One `restore --prefix` brings the prefix back, from the restore's source or from the archive's last version before it. Nothing brings the later commits into a promoted cluster.
+Keeping the replaced rows beside the later commits would duplicate each item that the restore had removed.
+
+**Test.** `test_forced_promotion_keeps_commits_after_uncopied_prefix_restore` compares all rows, and then loads both the replaced and the restored rows into the promoted cluster.
+It replaces a test that required the promoted cluster to serve the replaced rows, which the original cluster never held together with the later commits.
+
+**Cost.** The prefix is empty until the operator restores it, even if the first restore changed one row. Later writes inside it are only in the archive's `history`.
+If the source has been deleted and the archive's file of that prefix is missing too, the promotion deletes the last copy of the replaced rows.
