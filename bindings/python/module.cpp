@@ -1,11 +1,11 @@
 // tillerkv._native: the C++ client with an Operation in place of each Future. See tillerkv/_native.pyi.
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 
 #include "conversions.h"
+#include "garbage_collector.h"
 #include "queues.h"
 #include "tuples.h"
 
@@ -304,29 +304,6 @@ void define_database(py::module_& module) {
   });
 }
 
-// Searches the garbage collector's generations through `generation`. No Python code may run meanwhile, because the
-// lists refer to the tuples that other threads are building.
-py::list list_instances(const py::tuple& types, int generation) {
-  const py::object get_objects = py::module_::import("gc").attr("get_objects");
-  const GarbageCollectionPause pause;
-  py::list instances;
-  for (int index = 0; index <= generation; ++index) {
-    const PyTypeObject* rejected_type = nullptr;
-    for (const py::handle object : py::list(get_objects(index))) {
-      if (Py_TYPE(object.ptr()) == rejected_type) continue;
-      const auto is_instance = [&](py::handle type) {
-        return PyObject_TypeCheck(object.ptr(), reinterpret_cast<PyTypeObject*>(type.ptr())) != 0;
-      };
-      if (std::any_of(types.begin(), types.end(), is_instance)) {
-        instances.append(object);
-      } else {
-        rejected_type = Py_TYPE(object.ptr());
-      }
-    }
-  }
-  return instances;
-}
-
 void define_module(py::module_& module) {
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
       .def(py::init<>())
@@ -347,7 +324,7 @@ void define_module(py::module_& module) {
   define_run_record(module);
   define_queue_functions(module);
   define_tuple_functions(module);
-  module.def("list_instances", &list_instances);
+  define_collector_functions(module);
   // An exit handler of Python cannot change the exit status.
   module.def("set_failure_exit_status", [] {
     // A forked child inherits the handler, but not the failure.

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import gc
 import itertools
 import os
 import signal
@@ -121,11 +122,14 @@ def test_system_exit_in_a_callback_stops_no_other_callback_or_call(session, capl
     assert "SystemExit(3)" in caplog.text
 
 
-def test_interruption_at_each_call_inside_submit_blocks_no_later_call(db, session):
+def test_interruption_at_each_call_inside_submit_blocks_no_later_call(db, session, request):
     def raise_interruption(frame, event, argument):
         if frame.f_globals["__name__"].startswith("tillerkv") and next(call_indexes) == interrupted_index:
             raise KeyboardInterrupt
 
+    # A finalizer of an earlier test's garbage would receive the KeyboardInterrupt, discard it, and end the loop.
+    gc.disable()
+    request.addfinalizer(gc.enable)
     errors = []  # Their tracebacks keep the attempts alive.
     for interrupted_index in itertools.count():
         call_indexes = itertools.count()

@@ -7,6 +7,7 @@ import contextvars
 import gc
 
 import pytest
+from test_blocking import run_script
 from test_reachability import CALLS, MISTAKES, RUNS, Account, assert_is_refused, leave_old_cycle, run_with_database
 
 import tillerkv
@@ -126,3 +127,39 @@ def test_cancelled_group_does_not_retain_returned_runs(db, shared_cluster):
     record_counts = []
     run_with_database(shared_cluster, cancel_worker)
     assert record_counts[2] <= record_counts[0]
+
+
+@pytest.mark.parametrize("prepare_signal", ["send_signal", "create_garbage"], ids=["before", "during"])
+def test_signal_during_a_collection_is_raised_and_hides_no_work(db, shared_cluster, prepare_signal):
+    script = f"""
+import _thread, asyncio, functools, gc, operator, signal, tillerkv.aio
+
+# These are C functions, so the signal handler runs only in the next Python code.
+send_signal = functools.partial(_thread.interrupt_main, signal.SIGUSR1)
+collect_garbage = functools.partial(gc.collect, 1)
+
+class Cycle:
+    __del__ = staticmethod(send_signal)
+
+def create_garbage():
+    cycle = Cycle()
+    cycle.cycle = cycle
+
+async def transfer_gold():
+    async with tillerkv.aio.connect("{shared_cluster.addresses}") as db:
+        gc.collect()
+        (tx := db.begin()).add(b"debit", -1)
+        asyncio.get_running_loop().call_later(3600, tx.add, b"credit", 1)
+        try:
+            list(map(operator.call, [{prepare_signal}, collect_garbage]))
+        except KeyboardInterrupt:
+            print("interrupted")
+        await tx.commit()
+
+gc.disable()
+signal.signal(signal.SIGUSR1, signal.default_int_handler)
+asyncio.run(transfer_gold())
+"""
+    result = run_script(script)
+    assert (result.stdout, db.snapshot().get(b"debit")) == ("interrupted\n", None), result.stderr
+    assert "held the transaction" in result.stderr

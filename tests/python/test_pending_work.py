@@ -5,7 +5,6 @@ import contextlib
 import contextvars
 import functools
 import gc
-import sys
 import threading
 import unittest.mock
 
@@ -470,24 +469,26 @@ def test_later_calls_and_close_wait_for_the_check_of_a_commit(db, shared_cluster
 
 
 def test_garbage_collection_visits_no_idle_transaction(shared_cluster):
-    async def count_executed_lines(database):
-        def count_line(frame, event, argument):
-            events.append(event)
-            return count_line
+    async def list_visits(database):
+        def record_attribute(marker, name):
+            marker_ids.append(id(marker))
+            return object.__getattribute__(marker, name)
 
-        events, contexts = [], [contextvars.Context() for _ in range(2000)]
-        transactions = [(context, context.run(database.begin)) for context in contexts]
+        marker_ids, contexts = [], [contextvars.Context() for _ in range(2000)]
+        transactions = [context.run(database.begin) for context in contexts]
         gc.collect()
-        previous_function = sys.gettrace()
-        sys.settrace(count_line)
-        try:
+        timer = asyncio.get_running_loop().call_later(3600, print, context=contexts[0])
+        with unittest.mock.patch.object(tillerkv._pending_work._Marker, "__getattribute__", record_attribute):
             gc.collect(1)
-        finally:
-            sys.settrace(previous_function)
-        return len(events), len(transactions)
+        timer.cancel()
+        return marker_ids, id(transactions[0]._scope._marker())
 
-    line_count, transaction_count = run_with_database(shared_cluster, count_executed_lines)
-    assert 0 < line_count < transaction_count
+    gc.disable()
+    try:
+        marker_ids, timer_marker_id = run_with_database(shared_cluster, list_visits)
+    finally:
+        gc.enable()
+    assert marker_ids == [timer_marker_id]
 
 
 async def start_commits(session, cleanup_iteration_counts):
@@ -683,7 +684,7 @@ def test_commits_beside_cancelled_timers_visit_other_work_only_once(db, shared_c
         future_count = asyncio.run(count_visits())
     finally:
         gc.set_threshold(*thresholds)
-    assert sum(instance_count >= future_count for instance_count in instance_counts) <= 2
+    assert sum(instance_count >= future_count for instance_count in instance_counts) <= 1
 
 
 @pytest.mark.parametrize("holder", ["task", "timer", "closure", "block"])

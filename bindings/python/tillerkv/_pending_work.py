@@ -44,11 +44,6 @@ _MUTABLE_TYPES = (list, dict, set, bytearray, collections.deque, CellType)
 
 _current_scopes: contextvars.ContextVar[tuple["_Marker", ...]] = contextvars.ContextVar("tillerkv_scopes", default=())
 _open_scopes: "set[weakref.ref[_Marker]]" = set()
-# Orders the creations of scopes and the collections.
-_positions = itertools.count()
-# Work without a context is under construction, or awaits its first callback, and so may belong to any scope that was
-# open at its promotion. Each entry has the position of one collection.
-_unowned_work: list[tuple[int, set[weakref.ref[Any]]]] = []
 
 
 class _WorkReference(weakref.ref[Any]):
@@ -57,6 +52,10 @@ class _WorkReference(weakref.ref[Any]):
     __slots__ = ()
     __hash__ = object.__hash__
     __eq__ = object.__eq__
+
+
+_promotions = _native.PromotionRecorder(_open_scopes, _current_scopes, _WorkReference)
+gc.callbacks.append(_promotions.record_promoted_work)
 
 
 class _Marker:
@@ -68,7 +67,7 @@ class _Marker:
         self.transaction = weakref.ref(transaction)
         self.scope = scope
         self.is_open = True
-        self.position = next(_positions)
+        self.position = _promotions.allocate_position()
         # Includes its work that has left the young generations of the garbage collector. Dead references drop out.
         self.promoted_work: set[weakref.ref[Any]] = set()
 
@@ -184,7 +183,7 @@ class WorkScope:
         all_work = _list_young_work()
         if len(all_work) > _MAX_YOUNG_WORK_COUNT and gc.isenabled():
             gc.collect(1)  # Assigns this work to its scopes, so that no later commit visits it again.
-        entries = _unowned_work
+        entries = _promotions.unowned_work
         later_entries = entries[bisect.bisect(entries, marker.position, key=operator.itemgetter(0)) :]
         for references in marker.promoted_work, *map(operator.itemgetter(1), later_entries):
             all_work += [reference() for reference in references.copy()]
@@ -207,7 +206,7 @@ def _remove_markers_if_ended(task: Any) -> None:
     """Otherwise the ended children of a `gather` would keep a marker alive, and so cause a search for their work."""
     if task is None or not task.done() or task._exception is not None:
         return
-    contexts = {id(context): context for context in _list_contexts(task)}
+    contexts = {id(context): context for context in _native.list_contexts(task)}
     for context_id in contexts:
         if _reachability.count_references(contexts, context_id) == 1:
             contexts[context_id].run(_current_scopes.set, ())
@@ -246,35 +245,11 @@ def _get_task_reference() -> "weakref.ref[Any] | None":
 
 
 def _list_young_work() -> list[Any]:
-    uvloop_types = (uvloop.Handle, uvloop.TimerHandle) if (uvloop := sys.modules.get("uvloop.loop")) else ()
-    return _native.list_instances((asyncio.Future, asyncio.Handle, *uvloop_types), 1)
-
-
-def _list_contexts(work: object) -> list[contextvars.Context]:
-    """Python 3.11 shows the contexts of a task, a timer or a future's first callback only to the garbage collector."""
-    return [value for value in gc.get_referents(work) if type(value) is contextvars.Context]
+    return _native.list_instances(_native.list_work_types(), 1)
 
 
 def _list_markers(work: object) -> list[_Marker]:
-    return [marker for context in _list_contexts(work) for marker in context.get(_current_scopes, ())]
-
-
-def _record_promoted_work(phase: str, info: dict[str, int]) -> None:
-    """Saves a visit of all tasks at the commit, whose time would grow with the process."""
-    global _unowned_work
-    if phase != "start" or info["generation"] == 0 or not _open_scopes:
-        return
-    unowned: set[weakref.ref[Any]] = set()
-    for work in _list_young_work():
-        sets = [marker.promoted_work for marker in _list_markers(work)]
-        if not _list_contexts(work) and not (isinstance(work, asyncio.Future) and work.done()):
-            sets = [unowned]
-        for references in sets:
-            references.add(_WorkReference(work, references.discard))
-    _unowned_work = list(filter(operator.itemgetter(1), [*_unowned_work, (next(_positions), unowned)]))
-
-
-gc.callbacks.append(_record_promoted_work)
+    return [marker for context in _native.list_contexts(work) for marker in context.get(_current_scopes, ())]
 
 
 def _is_pending(work: Any) -> bool:
