@@ -1,7 +1,7 @@
 # Leaves <build directory>/lib/libtillerkv.so.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(tillerkv_c SHARED ${sources})
-target_link_libraries(tillerkv_c PRIVATE tillerkv_client)
+target_link_libraries(tillerkv_c PRIVATE tillerkv_client tillerkv_schema_registration)
 # nodelete: libprotobuf keeps pointers into this library.
 target_link_options(tillerkv_c PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                        LINKER:-z,nodelete)

@@ -6,7 +6,7 @@ target_include_directories(tillerkv_nodejs SYSTEM PRIVATE node_modules/node-api-
                                                           node_modules/node-addon-api)
 target_compile_definitions(tillerkv_nodejs PRIVATE NAPI_VERSION=8 NAPI_CPP_EXCEPTIONS NODE_ADDON_API_DISABLE_DEPRECATED
                                                    NODE_API_SWALLOW_UNTHROWABLE_EXCEPTIONS)
-target_link_libraries(tillerkv_nodejs PRIVATE tillerkv_client)
+target_link_libraries(tillerkv_nodejs PRIVATE tillerkv_client tillerkv_schema_registration)
 # nodelete: Node.js unloads an addon when its worker thread ends, and libprotobuf keeps pointers into this one.
 target_link_options(tillerkv_nodejs PRIVATE LINKER:--exclude-libs,ALL LINKER:-z,nodelete LINKER:--strip-debug)
 set_target_properties(tillerkv_nodejs PROPERTIES OUTPUT_NAME tillerkv PREFIX "" SUFFIX .node BUILD_RPATH $ORIGIN

@@ -7,5 +7,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The build compiles copies under `tillerkv/`. The messages and their encoding are unchanged.
 - **Test.** `test_program_may_have_a_schema_with_the_name_of_an_internal_one`.
 - **Cost.** None at run time.
-- **Open.** `libtillerkv.so` and the Python package each register the schemas, so a process with both aborts. The lite runtime has no pool, but was not tried.
-  `test_process_may_load_the_library_and_the_python_package` is an expected failure.
+- **Related.** [A process with two of the libraries](second-client-library-aborted.md) aborted for a similar reason.

@@ -11,11 +11,15 @@ LIBRARY_DIRECTORY = ROOT / "build/release/lib"
 HEADER = (ROOT / "include/tillerkv/tillerkv_c.h").read_text()
 
 
-def test_scenarios_leak_nothing_and_the_exit_finishes_their_commits(db, shared_cluster, tmp_path):
-    program = tmp_path / "scenarios"
-    options = ["-std=c99", "-pedantic", "-Wall", "-Wextra", "-Werror", "-fsanitize=leak", "-I", ROOT / "include"]
+def compile_scenarios(output_path, *extra_options):
+    options = ["-std=c99", "-pedantic", "-Wall", "-Wextra", "-Werror", *extra_options, "-I", ROOT / "include"]
     options += ["-L", LIBRARY_DIRECTORY, f"-Wl,-rpath,{LIBRARY_DIRECTORY}", "-ltillerkv"]
-    subprocess.run(["gcc", ROOT / "tests/c/scenarios.c", *options, "-o", program], check=True)
+    subprocess.run(["gcc", ROOT / "tests/c/scenarios.c", *options, "-o", output_path], check=True)
+    return output_path
+
+
+def test_scenarios_leak_nothing_and_the_exit_finishes_their_commits(db, shared_cluster, tmp_path):
+    program = compile_scenarios(tmp_path / "scenarios", "-fsanitize=leak")
     result = subprocess.run([program, shared_cluster.addresses], capture_output=True, timeout=TIMEOUT_SECONDS)
     assert (result.returncode, result.stderr.count(b"unseen reason")) == (0, 1), result.stderr
     assert result.stderr.count(b"needed another attempt") == 1, result.stderr
@@ -48,14 +52,22 @@ def test_program_may_have_a_schema_with_the_name_of_an_internal_one(tmp_path):
     subprocess.run([tmp_path / "a.out"], check=True, timeout=TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both register the schemas in one descriptor pool")
-def test_process_may_load_the_library_and_the_python_package():
+@pytest.mark.parametrize("first_module", ["ctypes", "tillerkv"])
+def test_process_may_load_the_library_and_the_python_package(db, shared_cluster, tmp_path, first_module):
+    library = compile_scenarios(tmp_path / "scenarios.so", "-shared", "-fPIC")
     script = f"""
-import ctypes, resource, sys
+import resource, sys
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 sys.path.insert(0, "{ROOT}/build/release/python")
-ctypes.CDLL("{LIBRARY_DIRECTORY}/libtillerkv.so")
+import {first_module}
+import ctypes
+scenarios = ctypes.CDLL("{library}")
 import tillerkv
+with tillerkv.connect("{shared_cluster.addresses}") as db:
+    db.run(lambda tx: tx.set(b"python", bytes(1000)))
+    assert db.snapshot().get(b"python") == bytes(1000)
+sys.exit(scenarios.main(2, (ctypes.c_char_p * 2)(b"scenarios", b"{shared_cluster.addresses}")))
 """
     result = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=TIMEOUT_SECONDS)
     assert result.returncode == 0, result.stderr
+    assert db.snapshot().get(b"count") == (21).to_bytes(8, "little")
