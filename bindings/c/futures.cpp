@@ -111,6 +111,7 @@ const tillerkv_result* tillerkv_get_result(tillerkv_future* future) {
   if (!future->completion->is_complete() && !future->completion->is_inherited()) return nullptr;
   std::call_once(future->build_flag, [future] {
     future->completion->build_result(future->builder);
+    future->reading_iterator = 0;
     if (const auto transaction = std::exchange(future->reading_transaction, std::nullopt)) {
       const tillerkv_error* error = future->builder.result.error;
       if (error != nullptr && error->code == TILLERKV_CANCELLED) transaction->invalidate("a read was cancelled");
@@ -134,8 +135,12 @@ void tillerkv_cancel_future(tillerkv_future* future) {
 void tillerkv_free_future(tillerkv_future* future) {
   if (future == nullptr) return;
   if (future->is_cancelled_when_freed) tillerkv_cancel_future(future);
-  // Never destroyed: its result belongs to the parent process, whose threads may have been waiting for it at the fork.
-  if (future->completion->is_inherited()) future->completion->self_reference = future->completion;
+  if (future->completion->is_inherited()) {
+    // Never destroyed: its result belongs to the parent process, whose threads may have been waiting at the fork.
+    future->completion->self_reference = future->completion;
+  } else if (future->reading_iterator != 0) {
+    tillerkv_release_handle(future->reading_iterator);
+  }
   delete future;
 }
 

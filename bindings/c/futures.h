@@ -108,6 +108,8 @@ struct tillerkv_future {  // NOLINT(readability-identifier-naming)
   // If this is empty, a cancellation completes the future at once, and the operation continues unobserved.
   std::function<void()> cancel_operation;
   bool is_cancelled_when_freed = false;
+  // Set for a page of an iterator, until it is retrieved. A further read would skip the rows of a freed page.
+  tillerkv_handle reading_iterator = 0;
   // Set for a read of a transaction, until its result is retrieved.
   std::optional<tillerkv::c_api::TrackedTransaction> reading_transaction;
 };

@@ -101,6 +101,7 @@ tillerkv_future* tillerkv_read_page(tillerkv_handle iterator) {
   return start_operation<PageReader>(iterator, [&](const PageReader& object) {
     if (!object.pages.has_next_page()) return wrap_result<void>({});
     tillerkv_future* future = track_read(wrap_future(object.pages.read_page()), object.transaction);
+    future->reading_iterator = iterator;
     // A further read would skip the rows of the cancelled one.
     return set_cancellation(future, [future, iterator] {
       tillerkv_release_handle(iterator);

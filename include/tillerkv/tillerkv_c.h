@@ -212,7 +212,8 @@ tillerkv_future* tillerkv_read(tillerkv_handle reader, const tillerkv_bytes* key
 // Yields an iterator at once.
 tillerkv_future* tillerkv_iterate_range(tillerkv_handle reader, tillerkv_bytes begin, tillerkv_bytes end,
                                         bool is_reverse, bool is_snapshot);
-// Yields the next tillerkv_row elements, or none at the end of the range. A cancellation releases the iterator.
+// Yields the next tillerkv_row elements, or none at the end of the range. A cancellation releases the iterator, and
+// so does tillerkv_free_future if the page was never retrieved.
 tillerkv_future* tillerkv_read_page(tillerkv_handle iterator);
 // These yield a version. By default they have no timeout.
 tillerkv_future* tillerkv_watch(tillerkv_handle reader, tillerkv_bytes key, tillerkv_timeout timeout);

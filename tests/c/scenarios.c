@@ -98,6 +98,16 @@ static void check_unretrieved_batch(tillerkv_handle db) {
   tillerkv_release_handle(feed);
 }
 
+static void check_unretrieved_page(tillerkv_handle db) {
+  const tillerkv_handle snapshot = take_number(tillerkv_open_snapshot(db, NULL, false, 0));
+  const tillerkv_handle pages =
+      take_number(tillerkv_iterate_range(snapshot, view_text("a"), view_text("z"), false, false));
+  free_completed_future(tillerkv_read_page(pages));
+  expect_failed_future(tillerkv_read_page(pages), TILLERKV_CLOSED);
+  tillerkv_release_handle(pages);
+  tillerkv_release_handle(snapshot);
+}
+
 static void check_unretrieved_claim_and_cancelled_revocation(tillerkv_handle db) {
   const tillerkv_bytes name = view_text("c-scenarios");
   tillerkv_future* opening = tillerkv_open_lease(db, name, (tillerkv_lease_options){.ttl = 60000000000});
@@ -166,6 +176,7 @@ int main(int argc, char** argv) {
   check_unretrieved_read(db);
   check_malformed_tuples();
   check_unretrieved_batch(db);
+  check_unretrieved_page(db);
   check_unretrieved_claim_and_cancelled_revocation(db);
   discard_next_attempt(db);
   check_inherited_future(db);
