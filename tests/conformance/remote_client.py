@@ -145,6 +145,7 @@ class Driver:
         self.module = RemoteObject(self, 0, tillerkv)
         self.request_ids = itertools.count()
         self.reply_queues = {}
+        self.has_exited = False
         self.input_lock = threading.Lock()
         self.reader = threading.Thread(target=self.read_replies, daemon=True)
         self.reader.start()
@@ -164,6 +165,7 @@ class Driver:
         for line in self.process.stdout:
             reply = json.loads(line, object_hook=self.decode_object)
             self.reply_queues[reply["id"]].put(reply)
+        self.has_exited = True
         for replies in list(self.reply_queues.values()):
             replies.put({"has_exited": True})
 
@@ -182,6 +184,7 @@ class Driver:
             arguments["timeout"] = min(float(arguments["timeout"]), MAX_TIMEOUT)
         request_id = next(self.request_ids)
         self.reply_queues[request_id] = queue.SimpleQueue()
+        assert not self.has_exited
         encoded_arguments = encode_value(list(arguments.values()))
         self.send_message({"id": request_id, "target": index, "method": method, "arguments": encoded_arguments})
         if method != "submit":

@@ -4,6 +4,7 @@ import contextlib
 import socketserver
 import struct
 import threading
+import time
 
 import pytest
 
@@ -117,10 +118,16 @@ def test_unsent_commit_is_retryable_unless_the_caller_owns_its_id(connect, unuse
     assert (raised.value.is_retryable, raised.value.client_id, raised.value.sequence) == (False, b"id", 7)
 
 
-def test_closed_database_refuses_calls(db):
+# After a delay, a client may have ended the run, and released its transaction, before the read.
+@pytest.mark.parametrize("delay", [0, 0.2])
+def test_closed_database_refuses_calls(db, delay):
+    def read_after_delay(tx):
+        time.sleep(delay)
+        tx.get(b"key")
+
     db.close()
     with pytest.raises(tillerkv.ClosedError):
-        db.run(lambda tx: tx.get(b"key"))
+        db.run(read_after_delay)
 
 
 def test_failed_iterator_never_ends_normally(connect, unused_address):

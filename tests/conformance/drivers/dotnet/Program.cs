@@ -50,6 +50,11 @@ internal static class Program
         {
             SendReply(new { id = request.Id, error = EncodeError(error) });
         }
+        catch (ObjectDisposedException error) when (target is Transaction)
+        {
+            // A run can end, and dispose its transaction, while the test's function is still running.
+            SendReply(new { id = request.Id, error = EncodeError(new(ErrorCode.Closed, error.Message)) });
+        }
     }
 
     private static void SendReply(object reply) => Console.WriteLine(JsonSerializer.Serialize(reply));
