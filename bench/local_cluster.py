@@ -29,6 +29,18 @@ def wait_until(get_value: Callable[[], Value | None], description: str, timeout:
     return value
 
 
+def wait_until_stopped(pid: int) -> None:
+    """SIGSTOP is asynchronous: a thread can still serve a request after `kill` has returned."""
+
+    def is_running(task: Path) -> bool:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            return "(stopped)" not in (task / "status").read_text()
+        return False
+
+    while any(map(is_running, Path(f"/proc/{pid}/task").iterdir())):
+        time.sleep(0.001)
+
+
 def read_start_ticks(pid: int) -> int | None:
     """Returns the start time of the process or thread with the ID `pid`, or None if there is none."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -79,6 +91,11 @@ class Server:
         with contextlib.suppress(OSError):
             return self.is_running() and "(stopped)" in Path(f"/proc/{self.pid}/status").read_text()
         return False
+
+    def pause_process(self) -> None:
+        """Sends SIGSTOP, and waits until it has stopped every thread."""
+        self.send_signal(signal.SIGSTOP)
+        wait_until_stopped(self.pid)
 
     def stop_process(self, number: signal.Signals = signal.SIGKILL) -> None:
         self.send_signal(number)

@@ -3,30 +3,17 @@
 import contextlib
 import json
 import os
-import pathlib
 import shutil
 import signal
 import socket
 import subprocess
-import time
 
 import pytest
 import tillerkv
-from local_cluster import ELECTION_TIMEOUT, start_cluster, wait_until
+from local_cluster import ELECTION_TIMEOUT, start_cluster, wait_until, wait_until_stopped
 from process_support import BINARY, find_base_port
 
 NODE_COUNT = 3
-
-
-def wait_until_stopped(pid):
-    """SIGSTOP is asynchronous: a thread can still serve a request after `kill` has returned."""
-
-    def is_running(task):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
-            return "(stopped)" not in (task / "status").read_text()
-
-    while any(map(is_running, pathlib.Path(f"/proc/{pid}/task").iterdir())):
-        time.sleep(0.001)
 
 
 class LocalCluster:

@@ -75,4 +75,6 @@ def test_status_and_drain_skip_surviving_node_of_erased_cluster(cluster, reuses_
         assert is_spare_listed()
     result = cluster.run_command("drain", "spare")
     assert result.returncode == 0, result.stderr
-    assert "table server spare is drained" in "".join(cluster.read_logs().values())
+    wait_until(
+        lambda: "table server spare is drained" in "".join(cluster.read_logs().values()), "the leader's log line"
+    )

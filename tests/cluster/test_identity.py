@@ -36,7 +36,7 @@ def write_item(cluster, value):
 def test_replaced_disk_forms_no_quorum(cluster, is_copy):
     original, second, third = cluster.tables
     cluster.database.close()
-    original.send_signal(signal.SIGSTOP)
+    original.pause_process()
     # It shares the marker directory with the original.
     replacement = cluster.create_server(original, "replacement")
     set_option(replacement, "--name", get_option(original, "--name"))
@@ -61,7 +61,7 @@ def test_replaced_disk_forms_no_quorum(cluster, is_copy):
 
 def test_marker_verifies_no_copy_at_path_of_original(cluster):
     original = cluster.tables[0]
-    original.send_signal(signal.SIGSTOP)
+    original.pause_process()
     replacement = cluster.create_server(original, "replacement")
     for option in ("--name", "--data-dir"):
         set_option(replacement, option, get_option(original, option))

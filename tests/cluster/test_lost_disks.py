@@ -104,7 +104,7 @@ def test_damaged_history_never_gives_wrong_old_version(cluster, damage_file):
             with contextlib.suppress(tillerkv.RequestTimeoutError):
                 snapshot = cluster.database.snapshot(version=version, timeout=2)
                 assert snapshot.get(b"overwritten") == values_by_version[version]
-        assert "discarding the damaged history" in table.log_path.read_text()
+        wait_until(lambda: "discarding the damaged history" in table.log_path.read_text(), "the report of the damage")
         cluster.check_rows(allow_stale=True)
         for server in cluster.tables:
             server.start_if_stopped()

@@ -31,16 +31,27 @@ def run_scrub(cluster, *arguments, exit_code=0):
     return json.loads(result.stdout)
 
 
-def flip_value_bit(table, key):
-    """Returns whether a table file held the value of `key`."""
-    is_flipped = False
+def locate_value(table, value):
+    """Returns the path and offset of `value` in each table file that holds it."""
+    locations = []
     for path in list_server_files(table, "rows/newest/*.sst"):
-        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-            content = file.read()
-            if (offset := content.find(create_value(key, ROW_BYTES))) >= 0:
-                os.pwrite(file.fileno(), bytes([content[offset] ^ 1]), offset)
-                is_flipped = True
-    return is_flipped
+        with contextlib.suppress(FileNotFoundError):
+            if (offset := path.read_bytes().find(value)) >= 0:
+                locations.append((path, offset))
+    return locations
+
+
+def flip_value_bit(table, value):
+    """Returns False, and changes nothing, while both the input and the output of a compaction hold `value`."""
+    table.pause_process()
+    try:
+        (path, offset), *other_locations = locate_value(table, value)
+        if not other_locations:
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), bytes([value[0] ^ 1]), offset)
+        return not other_locations
+    finally:
+        table.send_signal(signal.SIGCONT)
 
 
 def test_scrub_repairs_flipped_bit_in_unread_row(cluster):
@@ -48,11 +59,16 @@ def test_scrub_repairs_flipped_bit_in_unread_row(cluster):
     table = cluster.tables[0]
     report = run_scrub(cluster, "--prefix", "cold/001")
     assert report["compared_bytes"] // ROW_BYTES in range(3000, 3100)
-    table.send_signal(signal.SIGSTOP)
-    assert flip_value_bit(table, b"cold/007000")
-    table.send_signal(signal.SIGCONT)
-    # A compaction may find the damage first.
-    assert run_scrub(cluster)["divergent_range_count"] == 0
+    value = create_value(b"cold/007000", ROW_BYTES)
+
+    def damage_and_scrub_row():
+        """Returns False if a compaction that had read the value before the damage has written an intact copy."""
+        wait_until(lambda: flip_value_bit(table, value), "the end of the compaction")
+        # A compaction may find the damage first.
+        assert run_scrub(cluster)["divergent_range_count"] == 0
+        return cluster.get_table_status(table)["copied_bytes"] or not locate_value(table, value)
+
+    wait_until(damage_and_scrub_row, "a scrub of the damaged row")
     assert 0 < cluster.get_table_status(table)["copied_bytes"] < 20 * ROW_BYTES
     assert run_scrub(cluster)["damaged_file_count"] == 0
     cluster.check_replica_rows(table)

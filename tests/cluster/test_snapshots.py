@@ -73,7 +73,8 @@ def test_snapshot_outlasts_retention(short_cluster):
         cluster.write_row()
         return all(entry["horizon"] > closed_version for entry in cluster.get_status()["tables"])
 
-    wait_until(has_expired, "the expiry of a version without a snapshot")
+    # If the first snapshot was open for 100 ms, its pin lasts for 60 s.
+    wait_until(has_expired, "the expiry of a version without a snapshot", timeout=180)
     with pytest.raises(tillerkv.TransactionTooOldError):
         cluster.database.snapshot(version=closed_version).get(b"item/00000")
     check_snapshots(snapshots)

@@ -45,8 +45,8 @@ def test_running_writer_replaces_a_damaged_log_file(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     with tillerkv.connect(cluster.addresses) as db, start_archiver(cluster, target):
         wait_for_version(target, commit_rows(db, {b"first": b"row"}))
-        (path,) = target.glob("*.log")
-        path.write_bytes(bytes(path.stat().st_size))
+        for path in target.glob("*.log"):
+            path.write_bytes(bytes(path.stat().st_size))
         assert not is_restorable(target)
         wait_until(lambda: commit_rows(db, {b"busy": b""}) and is_restorable(target), "the new copy", timeout=180)
         wait_for_version(target, commit_rows(db, {b"busy": None}))

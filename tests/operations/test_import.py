@@ -435,8 +435,10 @@ def test_many_parts_wait_for_a_slow_server(cluster, tmp_path):
 def test_import_spreads_over_zones_and_resumes_after_failures(start_cluster, large_input):
     path, rows = large_input
     cluster = start_cluster("--tables", 6, "--zones", 3, *FAST_MOVES)
-    with start_slow_import(cluster, "--prefix", "large/", path):
-        kill_leader(cluster)
+    # This wait can outlast the import, so it comes first.
+    cluster.wait_until_healthy()
+    with start_slow_import(cluster, "--prefix", "large/", path, mebibytes_per_second=4):
+        cluster.get_leader().stop_process()
     cluster.tables[0].stop_process()
     cluster.tables[0].start_if_stopped()
     drained_name = cluster.tables[4].get_option("--name")

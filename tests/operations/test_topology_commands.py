@@ -70,8 +70,15 @@ def is_status_complete(stream):
     return False
 
 
-def test_delayed_copy_of_drain_is_refused_after_its_cancellation(start_cluster):
+def start_cluster_without_move_target(start_cluster):
+    """A drain of table-0 cannot complete, because its only possible successor is in maintenance."""
     cluster = start_cluster("--tables", 4)
+    assert run_command(cluster, "maintenance", "table-3", "--duration", 3600).returncode == 0
+    return cluster
+
+
+def test_delayed_copy_of_drain_is_refused_after_its_cancellation(start_cluster):
+    cluster = start_cluster_without_move_target(start_cluster)
     leader_address = cluster.wait_until_healthy()["leader"]["address"]
     write_row(cluster)
     with record_connections(leader_address) as (address, requests):
@@ -92,7 +99,7 @@ def test_delayed_copy_of_drain_is_refused_after_its_cancellation(start_cluster):
 
 
 def test_retry_of_drain_does_not_undo_its_cancellation(start_cluster):
-    cluster = start_cluster("--tables", 4)
+    cluster = start_cluster_without_move_target(start_cluster)
     leader_address = cluster.wait_until_healthy()["leader"]["address"]
     write_row(cluster)
     cancellations = []
@@ -126,7 +133,7 @@ def test_drain_takes_no_admin_sequence_from_node_without_leader(start_cluster):
 
 @pytest.mark.parametrize("has_commit_index", [True, False])
 def test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology(start_cluster, has_commit_index):
-    cluster = start_cluster("--tables", 4)
+    cluster = start_cluster_without_move_target(start_cluster)
     leader_address = cluster.wait_until_healthy()["leader"]["address"]
     with record_connections(leader_address) as (address, requests):
         assert run_command(cluster, "drain", "table-0", "--cancel", "--addresses", address).returncode == 0
