@@ -100,6 +100,7 @@ class ArchiveCommand {
     const Result<Version> version = client.confirm_version().wait();
     RETURN_IF_ERROR(version);
     RETURN_IF_ERROR(check_backup_role(client, *version));
+    writer.get_history_guard().set_topology_source(source->fetch_topology);
     RETURN_IF_ERROR(writer.open_archive(identity_, [&] { return confirm_history(client).wait(); }));
     identity_.is_resuming = true;
     // Only the stored time tells how far an earlier writer was behind.
