@@ -76,6 +76,16 @@ class FaultCluster(LocalCluster):
     def run_command(self, subcommand, *arguments):
         return subprocess.run(self.build_command(subcommand, *arguments), capture_output=True, text=True, timeout=120)
 
+    def wait_for_refusal(self, text, *arguments):
+        """Requires that the command fails. It reports only its last error, which can be that of an election."""
+
+        def is_refused():
+            process = self.run_command(*arguments)
+            assert process.returncode != 0, process.stdout
+            return text in process.stderr
+
+        wait_until(is_refused, f"the refusal {text!r}")
+
     def create_other_cluster_id(self):
         """Returns a new ID with the name of this cluster."""
         return subprocess.check_output([BINARY, "create-cluster-id", self.cluster_id.split(":")[0]], text=True).strip()

@@ -23,8 +23,7 @@ def cut_power(cluster, absent_tables):
 
 
 def test_log_grows_and_shrinks_under_load(cluster):
-    result = cluster.run_command("resize-log", 5, "--timeout", 1)
-    assert result.returncode != 0 and "too few table servers" in result.stderr
+    cluster.wait_for_refusal("too few table servers", "resize-log", 5, "--timeout", 1)
     for name in ("fourth", "fifth"):
         add_table(cluster, name)
     with cluster.run_load():

@@ -46,8 +46,7 @@ def test_drain_is_refused_until_another_server_can_take_over(cluster):
         new_table = add_table(cluster, "addition")
         other_table.stop_process()
         cluster.wait_for_problem("is unreachable")
-        process = cluster.run_command("drain", old_name, "--no-wait")
-        assert process.returncode != 0 and "working table servers" in process.stdout + process.stderr
+        cluster.wait_for_refusal("working table servers", "drain", old_name, "--no-wait")
         other_table.start_if_stopped()
         cluster.wait_until_healthy()
 

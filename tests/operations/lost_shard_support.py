@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import types
 
+from archive_support import decode_text
 from local_cluster import wait_until
 from test_zones import FAST_MOVES, load_rows, run_successfully
 
@@ -58,8 +59,9 @@ def is_first_dead_range(shards, names, begin, end):
     dead_shards = [shard for shard in shards if set(shard["replicas"]) <= set(names)]
     if not dead_shards or any(shard["incoming"] or shard["end"].startswith(r"\xff") for shard in dead_shards):
         return False
-    range_shards = itertools.takewhile(lambda shard: shard["begin"] < end, shards[shards.index(dead_shards[0]) :])
-    return dead_shards[0]["begin"] == begin and all(shard in dead_shards for shard in range_shards)
+    later_shards = shards[shards.index(dead_shards[0]) :]
+    range_shards = itertools.takewhile(lambda shard: decode_text(shard["begin"]) < end, later_shards)
+    return decode_text(dead_shards[0]["begin"]) == begin and all(shard in dead_shards for shard in range_shards)
 
 
 def kill_user_shard(start_cluster, directory, prepare_key=lambda cluster, key: None, table_count=6):
@@ -72,11 +74,11 @@ def kill_user_shard(start_cluster, directory, prepare_key=lambda cluster, key: N
         rows = load_rows(cluster)
         run_successfully(cluster, "backup", backup)
         shard = find_user_shard(run_successfully(cluster, "shards"))
-        key = min(key for key in rows if key.decode() >= shard["begin"])
+        # A bound can have any bytes, and their escapes sort differently.
+        begin = decode_text(shard["begin"])
+        key = min(key for key in rows if key >= begin)
         result = prepare_key(cluster, key)
         kill_servers(cluster, shard["replicas"])
-        if is_first_dead_range(
-            run_successfully(cluster, "shards"), shard["replicas"], shard["begin"], key.decode() + "0"
-        ):
+        if is_first_dead_range(run_successfully(cluster, "shards"), shard["replicas"], begin, key + b"0"):
             return types.SimpleNamespace(cluster=cluster, rows=rows, backup=backup, shard=shard, key=key, result=result)
     raise RuntimeError(f"the selected shard moved before the kill in each of {MAX_SETUP_COUNT} clusters")

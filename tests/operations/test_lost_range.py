@@ -2,7 +2,7 @@
 
 import pytest
 import tillerkv
-from archive_support import start_archiver
+from archive_support import decode_text, start_archiver
 from lost_shard_support import kill_user_shard
 from test_backup import require_failure
 from test_standby_cluster import follow_until_report, wait_until_replayed
@@ -25,7 +25,8 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     assert any("are lost" in problem for problem in cluster.get_status()["problems"])
 
     lost_ranges = run_successfully(cluster, "backup", tmp_path / "rest")[0]["lost_ranges"]
-    lost_keys = {key for key in KEYS for lost in lost_ranges if lost["begin"] <= key.decode() < lost["end"]}
+    lost_bounds = [(decode_text(lost["begin"]), decode_text(lost["end"])) for lost in lost_ranges]
+    lost_keys = {key for key in KEYS for begin, end in lost_bounds if begin <= key < end}
     assert lost_key in lost_keys and len(lost_keys) < len(KEYS)
     new_cluster = start_cluster()
     (verification,) = run_successfully(new_cluster, "restore", tmp_path / "rest", "--verify-only")
