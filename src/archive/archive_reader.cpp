@@ -49,6 +49,15 @@ KeyRange clip_to_key_space(const KeyRange& range) {
 // See ArchiveManifest::select_readable_slices.
 bool is_uncopied_import(const proto::BackupFile& file) { return file.is_lost() && file.number() == 0; }
 
+// Returns a version from which every one through `version` needs `file` and a lost or damaged file, or 0 if `version`
+// does not. `damaged_log` is the newest damaged log file that begins at or before `version`, if there is one.
+Version find_lost_version(const proto::BackupFile& file, const proto::BackupFile* damaged_log, Version version) {
+  const Version first_version = std::max(file.version(), file.min_version());
+  if (file.is_lost() || file.is_damaged()) return first_version;
+  if (damaged_log == nullptr || file.version() >= std::min(damaged_log->version(), version)) return 0;
+  return std::max({first_version, file.version() + 1, damaged_log->after_version() + 1});
+}
+
 class Reader final : public ArchiveReader {
  public:
   explicit Reader(std::shared_ptr<Target> target) : target_(std::move(target)) {}
@@ -144,6 +153,10 @@ class Reader final : public ArchiveReader {
         get_manifest().get_header().has_state() ? slices->size() / kMaxPartitionCount + 1 : 1;
     std::map<BackupFilePtr, std::uint64_t> slice_counts;
     for (const FileSlice& slice : *slices) ++slice_counts[slice.file];
+    const proto::BackupFile* damaged_log = nullptr;
+    for (const auto& [last_version, file] : get_manifest().get_log_files()) {
+      if (file->is_damaged() && file->after_version() < version) damaged_log = file.get();
+    }
     std::vector<ArchivePartition> partitions;
     for (std::size_t index = 0; const auto& [slice_range, file] : *slices) {
       const bool is_import = is_uncopied_import(*file);
@@ -152,10 +165,8 @@ class Reader final : public ArchiveReader {
         partitions.push_back({.range = slice_range, .is_lost = file->is_lost(), .is_uncopied_import = is_import});
       }
       partitions.back().range.end = slice_range.end;
-      if (file->is_lost()) {
-        partitions.back().lost_version =
-            std::max({partitions.back().lost_version, file->version(), file->min_version()});
-      }
+      partitions.back().lost_version =
+          std::max(partitions.back().lost_version, find_lost_version(*file, damaged_log, version));
       partitions.back().row_count += file->row_count() / slice_counts[file];
       partitions.back().byte_count += file->payload_bytes() / slice_counts[file];
     }

@@ -53,9 +53,10 @@ struct ArchiveSummary {
 struct ArchivePartition {
   KeyRange range;
   std::uint64_t row_count = 0;
-  std::uint64_t byte_count = 0;     // Of packed rows.
-  bool is_lost = false;             // The cluster had lost the range, so read_rows fails for it.
-  Version lost_version = 0;         // If is_lost: every version from this one on lacks some of the range.
+  std::uint64_t byte_count = 0;  // Of packed rows.
+  bool is_lost = false;          // The cluster had lost the range, so read_rows fails for it.
+  // If is_lost, or if the rows need a damaged file: every version from this one on lacks some of the range. Else 0.
+  Version lost_version = 0;
   bool is_uncopied_import = false;  // If is_lost: the cause is an import whose rows the archive lacks instead.
 };
 

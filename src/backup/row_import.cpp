@@ -17,6 +17,8 @@ constexpr std::uint64_t kSampleKeyCount = 30'000;
 // A block ends with the first row beyond this size, so that it fits in one staged file.
 constexpr std::uint64_t kTargetBlockBytes = std::uint64_t{14} << 20;
 
+bool is_readable(const ArchivePartition& partition) { return !partition.is_lost && partition.lost_version == 0; }
+
 void sample_blocks(const RowLayout& layout, ImportPlan& plan) {
   plan.sampled_bytes = layout.sum_totals().byte_count + 1;
   const std::uint64_t bytes_per_key = plan.sampled_bytes / std::min(kSampleKeyCount, 16 * layout.blocks.size()) + 1;
@@ -147,13 +149,13 @@ std::vector<ArchivePartition> list_lost_partitions(std::span<const ArchivePartit
 
 Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive, const KeyRange& range) {
   const ArchiveSummary summary = archive.get_summary();
-  for (const RestorableInterval& interval : std::views::reverse(summary.intervals)) {
+  for (const RestorableInterval& interval : std::views::reverse(summary.partial_intervals)) {
     for (Version end_version = interval.max_version + 1; end_version > interval.min_version;) {
       const Version version = end_version - 1;
       const Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, version);
       RETURN_IF_ERROR(partitions);
       for (const ArchivePartition& partition : *partitions) {
-        if (partition.is_lost) end_version = std::min({end_version, version, partition.lost_version});
+        if (!is_readable(partition)) end_version = std::min({end_version, version, partition.lost_version});
       }
       if (end_version > version) return version;
     }
@@ -164,14 +166,14 @@ Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive,
 Result<std::vector<IntactRange>> divide_by_intact_version(const ArchiveReader& archive, const KeyRange& range) {
   std::set<std::string> bounds{range.begin, range.end};
   const ArchiveSummary summary = archive.get_summary();
-  for (const RestorableInterval& interval : summary.intervals) {
+  for (const RestorableInterval& interval : summary.partial_intervals) {
     for (Version end_version = interval.max_version + 1; end_version > interval.min_version;) {
       const Result<std::vector<ArchivePartition>> partitions = archive.list_partitions(range, --end_version);
       RETURN_IF_ERROR(partitions);
       // Continues with the newest version that may hold one of the lost partitions.
       Version next_end_version = 0;
       for (const ArchivePartition& partition : *partitions) {
-        if (!partition.is_lost) continue;
+        if (is_readable(partition)) continue;
         bounds.insert({partition.range.begin, partition.range.end});
         next_end_version = std::max(next_end_version, partition.lost_version);
       }

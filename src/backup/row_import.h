@@ -57,7 +57,8 @@ Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan
 // Returns the lost partitions in key order, and joins the ranges of adjacent ones that have the same cause.
 std::vector<ArchivePartition> list_lost_partitions(std::span<const ArchivePartition> partitions);
 
-// Returns the newest restorable version at which the archive lacks no part of `range`, if there is one.
+// Returns the newest version at which the archive lacks no part of `range`, if there is one. It may be inside the gap
+// of another range.
 Result<std::optional<Version>> find_intact_version(const ArchiveReader& archive, const KeyRange& range);
 
 struct IntactRange {

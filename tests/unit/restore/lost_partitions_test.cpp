@@ -87,5 +87,33 @@ TEST_F(LostPartitionsTest, DividesRangeAtBoundsOfLostPartition) {
   EXPECT_EQ(parts, (decltype(parts){{"a", "b", version}, {"b", "c", lost_version - 1}, {"c", "d", version}}));
 }
 
+TEST_F(LostPartitionsTest, DamagedFileAffectsOnlyTheRangesThatNeedIt) {
+  const auto first_objects = target->objects;
+  archive_commits(1);
+  const Version last_intact_version = version;
+  archive_commits(1);
+  const BackupFilePtr log_file = writer->inspect_manifest(&ArchiveManifest::get_log_files).at(version);
+  archive_import(/*is_lost=*/false);
+  archive_commits(1);
+  const auto list_versions = [&] {
+    EXPECT_FALSE(writer->mark_missing_files().value().empty());
+    std::vector<std::optional<Version>> versions;
+    const Result<std::vector<IntactRange>> parts = divide_by_intact_version(*open_reader(), {"a", "d"});
+    for (const IntactRange& part : parts.value()) {
+      versions.push_back(part.version);
+      if (!part.version) continue;
+      EXPECT_EQ(restore_rows(*open_reader(), *part.version, part.range), compute_rows(part.range, *part.version));
+    }
+    return versions;
+  };
+  target->objects.erase(get_file_name(*log_file));
+  EXPECT_THAT(list_versions(), testing::ElementsAre(last_intact_version, version, last_intact_version));
+
+  for (const auto& [name, content] : first_objects) {
+    if (name.ends_with(".rows")) target->objects.erase(name);
+  }
+  EXPECT_THAT(list_versions(), testing::ElementsAre(std::nullopt, version, std::nullopt));
+}
+
 }  // namespace
 }  // namespace tillerkv
