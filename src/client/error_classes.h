@@ -28,10 +28,18 @@ inline bool is_refusal(ErrorCode code) {
          code == ErrorCode::unavailable || code == ErrorCode::timeout;
 }
 
+// No copy of the request can take effect. permission_denied does not prove that, because certificates change.
+inline bool is_invalid_request(ErrorCode code) {
+  return code == ErrorCode::invalid_argument || code == ErrorCode::too_large;
+}
+
 // The request itself is at fault.
 inline bool is_request_error(ErrorCode code) {
-  return code == ErrorCode::invalid_argument || code == ErrorCode::too_large || code == ErrorCode::permission_denied;
+  return is_invalid_request(code) || code == ErrorCode::permission_denied;
 }
+
+// A request that no caller can repeat must be sent again, also after the repair of a certificate.
+inline bool may_succeed_later(ErrorCode code) { return is_refusal(code) || code == ErrorCode::permission_denied; }
 
 // Sets is_retryable for the error of an operation that has written nothing and cannot write.
 inline Error classify_unapplied_error(Error error) {

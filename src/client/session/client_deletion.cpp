@@ -14,7 +14,7 @@ struct Deletion {
 };
 
 void fail_deletion(const Deletion& deletion, const std::string& client_id, const Error& cause) {
-  if (!deletion.may_have_deleted || is_request_error(cause.code)) {
+  if (!deletion.may_have_deleted || is_invalid_request(cause.code)) {
     return deletion.promise.set_result(std::unexpected(classify_unapplied_error(cause)));
   }
   Error error =

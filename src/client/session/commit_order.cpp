@@ -83,7 +83,7 @@ void CommitOrder::request_outcome(const std::shared_ptr<SessionState>& session, 
   auto callback = [&core, weak_session = std::weak_ptr(session), sequence](const Response& response) {
     if (core.is_closed()) return;
     const bool is_decided = !response.error || is_decided_rejection(response.error->code) ||
-                            is_identity_error(response.error->code) || is_request_error(response.error->code);
+                            is_identity_error(response.error->code) || is_invalid_request(response.error->code);
     core.get_delays().schedule_task(core.compute_deadline(is_decided ? Duration::zero() : kRetryDelay),
                                     [&core, weak_session, sequence, is_decided] {
                                       const std::shared_ptr<SessionState> waiting = weak_session.lock();

@@ -27,7 +27,8 @@ Error classify_opening_error(const Response& response, Error cause) {
     cause.owner = std::make_shared<LeaseRecord>(std::move(*owner));
   }
   if (!response.may_have_committed || is_claim_refusal(cause.code) ||
-      (response.reply != nullptr && is_request_error(cause.code)) || !is_safeguard_enabled("unknown_session_opening")) {
+      (response.reply != nullptr && is_invalid_request(cause.code)) ||
+      !is_safeguard_enabled("unknown_session_opening")) {
     return classify_unapplied_error(std::move(cause));
   }
   const std::string& client_id = response.request.commit_request().client_id();
@@ -76,7 +77,7 @@ void release_undelivered_claim(const std::shared_ptr<LeaseState>& lease, proto::
         if (!response.error) {
           count_probe("undelivered_claim_released");
           register_session(lease->core, response, /*is_cached=*/false);
-        } else if (is_refusal(response.error->code) && !core.is_closed()) {
+        } else if (may_succeed_later(response.error->code) && !core.is_closed()) {
           core.get_delays().schedule_task(core.compute_deadline(kClaimRetryDelay), [lease, claim = response.request] {
             release_undelivered_claim(lease, claim);
           });

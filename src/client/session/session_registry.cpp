@@ -177,7 +177,7 @@ void SessionRegistry::handle_acknowledgement(Handle session, Response& response)
   }
   if (!response.error && has_ended(*session)) {
     acknowledge_outcomes(session);
-  } else if (!response.error || is_refusal(response.error->code) || !has_ended(*session)) {
+  } else if (!response.error || may_succeed_later(response.error->code) || !has_ended(*session)) {
     queue_session(session);
   } else if (!is_stopped_) {
     // A repetition would fail too. The outcomes stay stored.

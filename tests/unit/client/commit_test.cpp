@@ -180,6 +180,38 @@ TEST_F(CommitTest, SecondCommitKeepsCallerOwnedIdAfterAnyError) {
   EXPECT_THAT(first.commits, Each(Property(&Request::client_id, "id")));
 }
 
+TEST_F(CommitTest, RefusedCertificateDecidesNoEarlierCommitOfSession) {
+  const Session session = open_session();
+  first.script.emplace_back();
+  ASSERT_THAT(commit_write(session, {.client_id = "actor", .sequence = 1, .timeout = 1s}),
+              HasError(ErrorCode::unknown_outcome, false));
+  first.commits.clear();
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  first.add_error(ErrorCode::aborted, /*was_forwarded=*/true);
+  EXPECT_TRUE(commit_write(session, {.client_id = "actor", .sequence = 2}));
+  EXPECT_THAT(first.commits,
+              ElementsAre(Property(&Request::kind, Request::GET_OUTCOME),
+                          Property(&Request::kind, Request::GET_OUTCOME), Property(&Request::sequence, 2)));
+}
+
+TEST_F(CommitTest, CloseOfSessionRepeatsAcknowledgementAfterRefusedCertificate) {
+  const Session session = open_session();
+  ASSERT_TRUE(commit_write(session));
+  first.commits.clear();
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  EXPECT_TRUE(wait_for(session.close()));
+  EXPECT_THAT(first.commits, ElementsAre(Property(&Request::kind, Request::ACKNOWLEDGE),
+                                         Property(&Request::kind, Request::ACKNOWLEDGE)));
+}
+
+TEST_F(CommitTest, RefusedCertificateLeavesEarlierDeletionUnknown) {
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  EXPECT_THAT(wait_for(database.delete_client("actor")), HasError(ErrorCode::permission_denied, false));
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/true);
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  EXPECT_THAT(wait_for(database.delete_client("actor")), HasError(ErrorCode::unknown_outcome, false));
+}
+
 TEST_F(CommitTest, RunTakesNewSequenceOnlyAfterDecidedRejection) {
   first.add_error(ErrorCode::overloaded, /*was_forwarded=*/true);
   first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
