@@ -303,16 +303,24 @@ def test_function_that_exceeds_its_timeout_blocks_no_later_call_and_writes_nothi
 
 
 def test_timeout_of_a_pending_commit_is_an_unknown_outcome_only_with_writes(db, shared_cluster, session, client_id):
-    with shared_cluster.pause_servers(shared_cluster.node_addresses):
-        futures = [session.submit(function, timeout=1) for function in (increment_count, lambda tx: tx.get(COUNT_KEY))]
-        later_future = session.submit(increment_count, TIMEOUT)
-        write_error, read_error = (future.exception(TIMEOUT) for future in futures)
+    def read_count_key(tx):
+        tx.get(COUNT_KEY)
+
+    for initial_count, timeout in enumerate(INCREASING_TIMEOUTS[1:]):
+        with shared_cluster.pause_servers(shared_cluster.node_addresses):
+            futures = [session.submit(function, timeout) for function in (increment_count, read_count_key)]
+            later_future = session.submit(increment_count, TIMEOUT)
+            write_error, read_error = (future.exception(TIMEOUT) for future in futures)
+        count = later_future.result(TIMEOUT)
+        if not isinstance(write_error, tillerkv.RequestTimeoutError):
+            break
+        # The timeout has expired before the commit started.
+        assert count == initial_count + 1
     assert isinstance(write_error, tillerkv.UnknownOutcomeError)
     assert (write_error.client_id, write_error.is_retryable, read_error.is_retryable) == (client_id, False, True)
-    count = later_future.result(TIMEOUT)
     get_results([session.submit(increment_count) for _ in range(40)])
     session.close()
-    assert db.get_outcome(client_id, write_error.sequence).is_committed == (count == 2)
+    assert db.get_outcome(client_id, write_error.sequence).is_committed == (count == initial_count + 2)
     assert read_count(db) == count + 40
 
 

@@ -43,11 +43,15 @@ def test_record_may_be_reused_until_its_call_commits(library, db, source):
 
 def test_record_names_a_pending_commit(library, db, source, shared_cluster):
     record = library.RunRecord()
-    with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(tillerkv.UnknownOutcomeError):
-        for timeout in (1, 4, 16):
-            with pytest.raises(tillerkv.RequestTimeoutError):  # The timeout has expired before the commit started.
-                source.run(add_one, timeout=timeout, record=record)
-            assert record.is_committed is False
+    for timeout in (1, 4, 16):
+        with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(tillerkv.Error) as raised:
+            source.run(add_one, timeout=timeout, record=record)
+        if raised.type not in (tillerkv.RequestTimeoutError, tillerkv.UnavailableError):
+            break
+        # The timeout has expired, or the client has noticed the pause, before the commit was sent.
+        source.run(lambda tx: tx.set(b"connected", b""))
+        assert (record.is_committed, read_count(db)) == (False, 0)
+    assert raised.type is tillerkv.UnknownOutcomeError
     assert (record.is_committed, record.version) == (None, None)
     assert db.get_outcome(*record.commit_id).is_committed == read_count(db)
 

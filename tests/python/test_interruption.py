@@ -17,6 +17,8 @@ import tillerkv
 import tillerkv.aio
 
 TIMEOUT = 600
+# A client that notices the pause of the nodes first, after 300 ms, sends no commit. The test then starts again.
+MAX_SEND_ATTEMPTS = 5
 SOURCE_KINDS = ["database", "session", "cached_session"]
 
 
@@ -85,7 +87,11 @@ def test_pending_commit_is_unknown_after_close(run_with_source, db, shared_clust
             close_immediately(database)
         return await task
 
-    is_committed, commit_id = run_with_source(cancel_and_close)
+    for _ in range(MAX_SEND_ATTEMPTS):
+        is_committed, commit_id = run_with_source(cancel_and_close)
+        if is_committed is not False:
+            break
+        assert read_count(db) == 0
     assert is_committed is None
     assert db.get_outcome(*commit_id).is_committed == read_count(db)
 

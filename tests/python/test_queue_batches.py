@@ -151,7 +151,7 @@ def test_wait_for_a_handler_that_blocks_the_event_loop_uses_no_attempt(db, share
         if message.value == b"slow":
             while len(started_values) < 2:
                 await asyncio.sleep(0.001)
-            time.sleep(1.1)  # Exceeds the timeout of consume.
+            time.sleep(3.1)  # Exceeds the timeout of consume.
             has_blocked.set()
         await has_blocked.wait()
         log_message(tx, message)
@@ -159,7 +159,7 @@ def test_wait_for_a_handler_that_blocks_the_event_loop_uses_no_attempt(db, share
     caplog.set_level(logging.CRITICAL)
     started_values, has_blocked = set(), asyncio.Event()
     db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"slow", b"1")])
-    drain_queue(db, shared_cluster, b"mail", block_batch, timeout=1, max_attempts=1, concurrency=8)
+    drain_queue(db, shared_cluster, b"mail", block_batch, timeout=3, max_attempts=1, concurrency=8)
     assert read_values(db, b"log/") == [b"1"]
 
 

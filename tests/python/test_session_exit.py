@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 import pytest
-from test_interruption import TIMEOUT, add_one, read_count, wait_for_submissions
+from test_interruption import MAX_SEND_ATTEMPTS, TIMEOUT, add_one, read_count, wait_for_submissions
 
 import tillerkv
 import tillerkv.aio
@@ -62,11 +62,16 @@ def test_pending_commit_can_be_resolved_outside_the_block(db, shared_cluster, cl
             if cancelled_step == "run":
                 task.cancel()
             await database.close(timeout=0)
-        with pytest.raises(asyncio.CancelledError if cancelled_step else tillerkv.UnknownOutcomeError) as raised:
+        with pytest.raises(asyncio.CancelledError if cancelled_step else tillerkv.Error) as raised:
             await task
         return raised.value
 
-    record = tillerkv.RunRecord()
-    error = asyncio.run(close_database())
+    for _ in range(MAX_SEND_ATTEMPTS):
+        record = tillerkv.RunRecord()
+        error = asyncio.run(close_database())
+        if record.is_committed is not False:
+            break
+        assert read_count(db) == 0 and (cancelled_step or isinstance(error, tillerkv.ClosedError))
+    assert cancelled_step or isinstance(error, tillerkv.UnknownOutcomeError)
     commit_id = record.commit_id if cancelled_step else (error.client_id, error.sequence)
     assert db.get_outcome(*commit_id).is_committed == read_count(db)
