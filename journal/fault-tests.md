@@ -598,9 +598,25 @@ lines of a test.
 | `test_model_log_damage.py`, and any test that restarts a server | [A reused process ID](bugs/test-harness-reused-process-id.md) | The harness also compares the start time |
 | `test_replacing_three_disks_in_turn_keeps_every_row` | Each copy included every version of the padding that trims the log: 71 MiB instead of 7 MiB, or 36 s of the 60 s, and more if the trimming lagged. Twice, 65 rounds of a write and a `status` took over 60 s | The old versions expire first, and a round has 8 writes. It takes 18 s instead of 115 s. With a gate that returns early, it still fails |
 | `test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology` | With pauses between its lines, it spun forever, by inspection at the end of a stream: it replayed a connection that had no request | It replays the first connection with a request, and fails at the end of the stream |
-| `test_competing_consumers_apply_each_message_once_across_a_failover` | Not proven. Twice its 600 commits took over 60 s instead of 3 s, and consumers were still handling messages. The test above was over 10 times slower than usual in both runs. 12 runs with suspended threads took 59 s together | Its poll reads one row instead of the whole queue |
+| `test_competing_consumers_apply_each_message_once_across_a_failover` | Probably [slow syncs](#duration-of-the-test-of-competing-consumers). Twice its 600 commits took over 60 s instead of 3 s, and consumers were still handling messages. The test above was over 10 times slower than usual in both runs. 12 runs with suspended threads took 59 s together | Its poll reads one row instead of the whole queue |
 | `test_gaps_start_new_intervals` | After a slow copy had pinned a version, each poll's `get --version` pinned a newer one for 60 s, so none ever expired. With a pin forced, it timed out after 180 s | It polls the servers' horizons, and reads once. With the same pin it passed in 70 s |
 | `test_deletion_frees_full_row_disks` | One replica lagged when the disks were filled, so the filler took the space of its unapplied rows, and the deletion could not free 100 MiB. With that lag forced, it failed in 2 of 2 runs | It fills the disks after every replica has applied the rows. With the same lag it passed in 2 of 2 |
+
+### Duration of the test of competing consumers
+
+These measurements are model-labelled. They used the asyncio driver, a preloaded delay before each `fsync` and `fdatasync`, and a machine with a load of 70 to 230.
+
+| Condition | 3 consumers | 1 consumer | Longest time between two handlers |
+| --- | --- | --- | --- |
+| No delay | 1.3 s | 2.4 s | 0.05 s |
+| 20 ms for each sync | 13 s | 19 s | 0.18 s |
+| 100 ms | 65 s | 83 s | 0.65 s |
+| 200 ms | 124 s | Not run | 1.04 s |
+| No delay; all processes on two cores with 12 busy loops; 6 runs | 7 to 11 s | Not run | 0.11 s |
+
+Each of the 13 runs made exactly 600 commits and 300 calls of the handler, with 69 to 399 rejected claims if consumers competed. So no claim expired, no backoff grew, and competition was faster than one consumer.
+All consumers claim the first row, so the commits are almost sequential, and the test's 60 s require syncs below about 90 ms. Slower ones give its symptom: a timeout while messages are still being handled.
+The sync times of the two failed runs were not recorded, so this cause is inferred. Neither the product nor the test was changed.
 
 ## Reads of the files of running servers
 

@@ -18,4 +18,7 @@ Found by a model acting as tester (model-labelled). 0.3.0 has it.
 - **Cost.** A run that has started an unrelated background task can now fail at a shutdown. Time was not measured.
 - **Open.** The fix inspects a function only while it is suspended. From Python 3.12 on, `gather` of ended tasks does not suspend, so it misses an earlier task there, as it does behind shared state.
   With `return_exceptions=True`, the function gets the `CancelledError` as a result, and can commit if it ignores that.
-  `test_end_of_asyncio_run_commits_no_function_that_gathers_an_ended_task` is an expected failure on those versions. Never deferring inside the function would fix it, but was not tried.
+  `test_end_of_asyncio_run_commits_no_function_that_gathers_an_ended_task` is an expected failure on those versions.
+- **Failed attempt.** A prototype never deferred a cancellation inside the function. On Python 3.12, that test then passed, but 14 of the 75 other cases of the shutdown failed, such as
+  `test_end_of_asyncio_run_finishes_started_runs`. Correct programs then lose the runs that are reading when `main` returns, which 0.3.0 finishes. That is worse than this bug, which needs a function that ignores
+  a task's `CancelledError`. By reading, `gather` leaves no mark on an ended task, so only a replacement of asyncio's own functions could observe that call.

@@ -20,3 +20,18 @@ after some number of such deaths. That number was one for each attempt, and is n
 
 A marker that `take_message` commits was designed, but not built. It would pass the test, whose consumers never call that function, while two deaths just after the marker would still use the attempt.
 It would also add a commit to each repetition, and a row that a consumer of 0.3.0 never removes. A marker that follows the handler's start is lost with a handler that crashes at once, so that message would crash its consumers forever.
+
+## Why no rule also keeps the number of calls of 0.3.0
+
+In 0.3.0, a handler that always hangs was called `max_attempts` times. Now a message is a dead letter only if its own handler has failed that often. The two promises contradict each other.
+With `max_attempts=1`, take a first call that times out. The old promise forbids a second call. The new one requires it if the cause was an outage, a paused process, or other code that blocked the event loop.
+The consumer cannot know the cause, because a handler may wait for any other service, and nobody can ask a consumer that has stopped. `test_first_timeout_of_a_handler_uses_no_attempt` has both readings: its first call hangs, and its second succeeds.
+
+| Rule, by reading | Calls of a hanging handler | A healthy message loses an attempt by |
+| --- | --- | --- |
+| Count each timeout and expiry (0.3.0) | N | Any one of them |
+| Count a timeout if the handler has started alone, in an uncached session | N | An outage of that other service, or a blocked event loop. That was the earlier fix, which testers broke |
+| Repeat only the last attempt | N + 1 | Any one before the last attempt, so that one real failure can then make a dead letter |
+| Repeat each attempt (chosen) | 2N | Two in a row |
+
+The further calls commit nothing, and cost only time. A wrong dead letter needs an operator.

@@ -11,8 +11,10 @@ Found by a model acting as tester (model-labelled).
 
 The C# fix reads private fields of `Task`, and reports nothing more on a runtime without them. C and C++ still leave the exit status alone.
 
+**Cost.** Such programs now exit with 1 instead of 0. A failed call in C# also inspects its caller's stack, and lists up to 64 awaiting tasks by reflection. Time was not measured.
+
 .NET passes no continuation for a call that has already failed. For `AsTask()`, the call therefore reports itself as pending, and completes the task before `AsTask` returns
-(`KeepTaskOfAnEndedCall`). It recognizes that caller on the stack, which only a failed call inspects; the time was not measured.
+(`KeepTaskOfAnEndedCall`). It recognizes that caller on the stack.
 
 An `async` method that awaits a failed call is still missed (`KeepTaskThatAwaitsAnEndedCall`, expected to fail). Its task is created after the library's last call, and .NET has no
 way to list tasks. So the library cannot tell that program from one that has read the task's `Exception`. Reporting "pending" to the `await` would reveal the task, but the optimizer makes that query
