@@ -11,4 +11,6 @@ The new part 0 then fails with "is not empty". In the other order, it fails with
 exactly those of one valid import of the old part 0 and the new part 1, which must be published. Any rule that refuses the one refuses the other: an expiry ends slow imports, and equal `snapshot_version`s
 exclude parts that were scanned separately. Only a new required argument could identify an attempt, and `--job` is already that argument. A rule that each attempt needs a new name cannot be enforced, since nothing marks the end of the first.
 
+**Cost.** Nothing was changed. The operator must end an abandoned attempt with `--abort`, or use a new `--job`.
+
 **Test.** `test_part_of_abandoned_attempt_is_not_published` is an expected failure.

@@ -6,5 +6,4 @@ Found by two scripts of earlier testers (models), whose set-up failed. It is a r
 - **Cause.** It first reads those records, which are system rows.
 - **Fix.** While they are lost, an import whose own prefix has lost keys proceeds without them. Any other import still fails.
 - **Test.** `test_import_refills_its_prefix_while_system_rows_are_lost`.
-- **Cost.** In that state only the job in the topology shows a repetition, so an older input refills its prefix like any other file.
-  That is a known issue: `test_consumed_import_is_not_repeated_as_a_refill`. Without the records, it cannot be told from a new input, so the only other choice is to refuse every such refill.
+- **Cost.** This let [a consumed import apply again](consumed-import-repeated-as-refill.md). That fix narrows the exception.

@@ -15,7 +15,8 @@ If the input was published and the prefix is empty, the repetition cannot be tol
 A tester of this fix found that a repeated empty part still began a second job, which the other parts then joined: `test_repeated_empty_part_begins_no_second_import`.
 
 The first fix listed the last 4,096 parts in the topology. That travels in one frame and is in no backup, so older imports, and all before a restore, still applied twice.
-Its expected failure called the list's functions, which are deleted. `PublishedPartsTest.RecognizesPartAfterManyLaterImports` replaces it, with the same 5,000 jobs.
+Its expected failure called the list's functions, which are deleted. Two tests replace it. `PublishedPartsTest.RecognizesPartAfterManyLaterImports` shows that the same 5,000 jobs leave the row intact.
+In `ImportTest.RecognizesRepetitionAfterManyLaterImports`, the real importer finds that row after 100 imports, once the topology has dropped its job. Each simulated import takes about 20 ms, so 5,000 are too slow there.
 
 A tester of the system rows (model-labelled) found a false success. A forced restore had kept the record of an import and left out its rows, and one later row in the prefix made the repetition exit with 0.
 A record from before the cluster's restore or promotion now only refuses: `test_restored_cluster_reports_success_only_for_its_own_imports`.
@@ -29,4 +30,4 @@ A cluster ignores its own such rows, because it knows the job's end. One that ha
 The tests are `test_cluster_restored_at_version_of_import_recognizes_its_repetition` and `PublishedPartsTest.EachLeaderRecordsJobOnceAllPartsAreStaged`.
 
 That costs one more read for each import, and a needless refusal: a copy from between the staging and the publication, or from after the abort of a staged job, needs another `--job` for the same input
-(`test_cluster_restored_before_publication_imports_with_another_job`). The rows of an aborted job stay. By reading, no row is written while a refill of the system rows is active, or for a job that was published before `tillerkv upgrade`.
+(`test_cluster_restored_before_publication_imports_with_another_job`). The rows of an aborted job stay. By reading, a job that was published before `tillerkv upgrade` has no staged row. [While the system rows are lost](import-without-system-rows-is-not-recorded.md), the records are deferred.

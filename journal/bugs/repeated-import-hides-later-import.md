@@ -10,7 +10,7 @@
 
 **Test.** `test_repetition_fails_after_prefix_is_imported_again`.
 
-**Cost and limits.** One row for each imported prefix. An import into a longer prefix, and a prefix restore, count like clients' writes: the repetition succeeds.
+**Cost and limits.** One row for each imported prefix. An import into a longer prefix counts like clients' writes: the repetition succeeds. [Restores](repeated-import-hides-restore.md) have their own records.
 
 **A shorter prefix.** A tester (model-labelled) found that a later import into a shorter prefix went unnoticed, since only equal ranges were compared. A repetition now reads the record of each shorter prefix too,
 which costs two round trips for each byte of its own: `test_repetition_fails_after_shorter_prefix_is_imported`.

@@ -7,4 +7,5 @@
   so this case needs an affinity or a quota for that one thread.
 - **Failed attempt:** The leader also counted the lateness of that thread's own timers. The test then passed, but `SuccessorTest.BusyLeaderKeepsLease` failed. It blocks the same thread for the same 29 of 30 ms, as work that a successor would inherit.
 - **Not built:** Only the thread's time in the run queue tells the two apart, and the simulator has none. That time is also high for every busy leader on contended machines, which would then hand over in turn.
+- **Cost:** Nothing was changed. Commits stay slow while that thread is starved.
 - **Test:** `StarvedLeaderTest.ExpectedFailureLeaderWithStarvedLeaseThreadHandsOver`.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 
@@ -13,8 +15,10 @@ inline constexpr std::string_view kStandbyCursorKey = "\xff/r/cursor";
 // below 2^53, where JSON numbers are exact, through 128 successive restores.
 inline constexpr std::uint64_t kMinSkippedCount = std::uint64_t{1} << 42;
 inline constexpr std::uint64_t kMaxSkippedCount = std::uint64_t{1} << 46;
+// A cluster that was never restored stays below this, and a restored one is far above it.
+inline constexpr Version kMaxUnrestoredVersion = kMinSkippedCount / 2;
 
-// The progress of `tillerkv restore` into an empty cluster.
+// The progress of `tillerkv restore` into an empty cluster, and the versions that later imports have skipped.
 struct RestoreState {
   std::uint64_t backup_id = 0;  // 0: no restore has begun.
   Version backup_version = 0;   // 0 while a follower waits for an intact version. Any restore may then begin.
@@ -25,9 +29,21 @@ struct RestoreState {
   std::uint64_t generation_floor = 0;  // Once complete: new sessions get a generation above this.
   bool is_standby = false;             // Once complete: the cluster follows the archive until it is promoted.
   bool is_default_version = false;  // A restore without a requested version has chosen backup_version, as the newest.
+  std::vector<Version> skipped_version_bounds{};  // Ascending. Each pair bounds a half-open interval.
 
   bool is_in_progress() const { return backup_id != 0 && !is_complete; }
   bool is_partial_at(Version version) const { return is_in_progress() || version < first_version; }
+  // Fails if this cluster has never served `version`, which another cluster may then have issued.
+  Result<void> check_version(Version version) const {
+    if (version < first_version) {
+      return make_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the restore ended", version,
+                        first_version);
+    }
+    if ((std::ranges::upper_bound(skipped_version_bounds, version) - skipped_version_bounds.begin()) % 2 == 0)
+      return {};
+    return make_error(ErrorCode::transaction_too_old,
+                      "version {} is not of this cluster, which has skipped it for an import or a restore", version);
+  }
   // Validations are refused too, so a standby cluster serves only stale snapshots.
   bool refuses_commits() const { return is_in_progress() || is_standby; }
   // The refusal of every commit while refuses_commits(), and of every read while is_in_progress().

@@ -73,8 +73,11 @@ std::string derive_job_name(std::string_view command, const KeyRange& range) {
 
 Result<ImportResult> import_part(const Database& database, const ImportPlan& plan, const ImportSource& source,
                                  const TransferOptions& options) {
-  if (plan.source_version != 0) {
-    RETURN_IF_ERROR(advance_version({database, options.request_timeout}, plan.source_version));
+  const client::RawClient client(database, options.request_timeout);
+  const Result<Version> estimated_version = limit_estimated_version(client, plan.estimated_source_version);
+  RETURN_IF_ERROR(estimated_version);
+  if (const Version version = std::max(plan.source_version, *estimated_version); version != 0) {
+    RETURN_IF_ERROR(advance_version(client, version));
   }
   PartImporter importer(database, plan, options.request_timeout);
   Result<ImportResult> result = run_importer(importer, source, options);

@@ -112,11 +112,12 @@ Future<void> PartImporter::reserve_range() {
     CO_RETURN_IF_ERROR(input);
     const std::optional<proto::PublishedPart>& published = input->part;
     if (published && input->replacement_version != 0) {
-      co_return make_error(ErrorCode::invalid_argument,
-                           "import job {} published this input at version {}, and another import at version {} has "
-                           "replaced its rows; nothing was changed. To import it a second time, clear the prefix and "
-                           "pass another --job",
-                           quote_key(plan_.job_name), published->version(), input->replacement_version);
+      co_return make_error(
+          ErrorCode::invalid_argument,
+          "import job {} published this input at version {}, and another import at version {}, such as a restore, has "
+          "replaced its rows; nothing was changed. To import it a second time, clear the prefix and "
+          "pass another --job",
+          quote_key(plan_.job_name), published->version(), input->replacement_version);
     }
     // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
     const Result<void> emptiness = co_await check_range_is_empty();

@@ -7,7 +7,8 @@ namespace tillerkv {
 
 struct PublishedInput {
   std::optional<proto::PublishedPart> part;  // Absent unless the input was published.
-  Version replacement_version = 0;           // Of the last later import of rows into its whole prefix, or 0.
+  // Of the last later import of rows into its whole prefix, or restore or refill of any of its keys; 0 without one.
+  Version replacement_version = 0;
   // The cluster of which this one is a restored copy has published it. A forced restore may have left out its rows.
   bool is_from_backup = false;
   // Without `part`: that cluster had staged the input, and the copy may end with its publication.

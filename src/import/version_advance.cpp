@@ -1,8 +1,27 @@
 #include "import/version_advance.h"
 
+#include <random>
+
+#include "common/restore_state.h"
 #include "common/result.h"
+#include "import/job_client.h"
+#include "protocol/validation.h"
 
 namespace tillerkv {
+namespace {
+
+// The source may be a restored copy of this cluster, and continues to issue the versions after `source_version`.
+Version draw_target_version(Version source_version) {
+  if (source_version <= kMaxUnrestoredVersion || source_version > kMaxRestoredVersion) return source_version;
+  std::random_device random;
+  const Version skipped_count = std::uniform_int_distribution(kMinSkippedCount, 2 * kMinSkippedCount)(random);
+  // The request needs no higher role than one for source_version.
+  const Version limit =
+      source_version <= kMaxReadWriteRestoredVersion ? kMaxReadWriteRestoredVersion : kMaxRestoredVersion;
+  return std::min(source_version + skipped_count, limit);
+}
+
+}  // namespace
 
 Result<void> advance_version(const client::RawClient& client, Version source_version) {
   const Result<Version> version = client.confirm_version().wait();
@@ -14,9 +33,17 @@ Result<void> advance_version(const client::RawClient& client, Version source_ver
   proto::AdminRequest::Restore& step = *request.mutable_admin()->mutable_restore();
   step.set_step(proto::AdminRequest::Restore::ADVANCE_VERSION);
   step.set_backup_id(1);  // The leader requires one, and does not use it.
-  step.set_backup_version(source_version);
+  step.set_backup_version(draw_target_version(source_version));
   RETURN_IF_ERROR(client.send_commit(std::move(request)).wait());
   return {};
+}
+
+Result<Version> limit_estimated_version(const client::RawClient& client, Version estimated_version) {
+  if (estimated_version <= kMaxUnrestoredVersion) return estimated_version;
+  const Result<proto::ImportReply> imports = query_imports(client).wait();
+  RETURN_IF_ERROR(imports);
+  const bool has_cluster_version_4 = imports->records_published_parts();
+  return has_cluster_version_4 ? estimated_version : kMaxUnrestoredVersion;
 }
 
 }  // namespace tillerkv

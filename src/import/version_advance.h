@@ -5,7 +5,12 @@
 namespace tillerkv {
 
 // Makes all later commits get versions above `source_version`. The keys of queue messages and appended rows hold commit
-// versions, so a cluster that reused those of its imported rows would overwrite them.
+// versions, so a cluster that reused those of its imported rows would overwrite them. If the source is a restored
+// cluster, they also skip those that it will issue next.
 Result<void> advance_version(const client::RawClient& client, Version source_version);
+
+// Returns the source_version for keys that may hold versions up to `estimated_version`. Before cluster version 4, a
+// cluster cannot refuse the versions that it has skipped, so no estimate may move it past its restored copies.
+Result<Version> limit_estimated_version(const client::RawClient& client, Version estimated_version);
 
 }  // namespace tillerkv

@@ -125,11 +125,10 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
   }
   const RestoreState restore = administration_.get_restore_state();
   if (restore.is_in_progress()) return refuse_read(id, request, restore.make_refusal());
-  if (request.version() != 0 && request.version() < restore.first_version) {
-    return refuse_read(
-        id, request,
-        format_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the restore ended",
-                     request.version(), restore.first_version));
+  if (request.version() != 0) {
+    if (const Result<void> check = restore.check_version(request.version()); !check) {
+      return refuse_read(id, request, check.error());
+    }
   }
   // A pin lasts only if a leader logs it. Without a quorum, the node's table servers may be cut off together with it.
   if (request.is_pin_probe() && !store_.get_lease().get_view().is_reachable) {
@@ -195,8 +194,11 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   const auto send_reply = [this, id, request_id, window_end_time](Result<RowSet>& rows) {
     if (window_end_time == admission_window_.end_time) --admission_window_.pending_read_count;
     // The node's restore state may be obsolete when the read arrives.
-    if (rows && (rows->is_partial_restore || administration_.get_restore_state().is_partial_at(rows->version))) {
+    const RestoreState restore = administration_.get_restore_state();
+    if (rows && (rows->is_partial_restore || restore.is_partial_at(rows->version))) {
       rows = make_error(ErrorCode::unavailable, "the shard replica holds an incomplete restore");
+    } else if (Result<void> check = rows ? restore.check_version(rows->version) : Result<void>(); !check) {
+      rows = std::unexpected(std::move(check.error()));
     }
     proto::Message message;
     proto::ReadReply& reply = *message.mutable_read_reply();

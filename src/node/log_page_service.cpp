@@ -52,10 +52,7 @@ Result<void> LogPageService::check_delivery(const Channel& channel, Version afte
   const RestoreState restore = store_.get_administration().get_restore_state();
   // The log of a standby cluster merges the commits that it replays.
   if (restore.refuses_commits()) return std::unexpected(restore.make_refusal());
-  if (after_version < restore.first_version) {
-    return make_error(ErrorCode::transaction_too_old, "after_version={} is below {}, at which the restore ended",
-                      after_version, restore.first_version);
-  }
+  RETURN_IF_ERROR(restore.check_version(after_version));
   if (channel.get_queued_bytes() <= kMaxUnsentBytes) return {};
   return make_error(ErrorCode::overloaded, "{} reply bytes are unsent", channel.get_queued_bytes());
 }

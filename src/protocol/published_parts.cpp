@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <bit>
+
 #include "common/bytes.h"
 #include "protocol/cluster_version.h"
 #include "protocol/operations.h"
@@ -15,11 +17,6 @@ std::string make_digest_key(char kind, std::string_view bytes, std::uint64_t see
   return key;
 }
 
-// A restore may be repeated, and a job without rows cannot duplicate any.
-bool needs_record(const proto::ImportJob& job) {
-  return !job.replaces_rows() && job.end() <= kSystemKeyBegin && sum_part_totals(job).row_count > 0;
-}
-
 std::string make_part_key(char kind, const proto::ImportJob& job, const proto::ImportPart& part) {
   std::string bytes;
   for (const std::string* field : {&job.name(), &job.begin(), &job.end()}) append_string(bytes, *field);
@@ -28,6 +25,28 @@ std::string make_part_key(char kind, const proto::ImportJob& job, const proto::I
 }
 
 }  // namespace
+
+// A restore may be repeated, and a job without rows cannot duplicate any.
+bool needs_record(const proto::ImportJob& job) {
+  return !job.replaces_rows() && job.end() <= kSystemKeyBegin && sum_part_totals(job).row_count > 0;
+}
+
+bool needs_replacement_record(const proto::Topology& topology, const proto::ImportJob& job) {
+  // A follower's jobs copy the original cluster, and only followers write to a standby cluster.
+  if (topology.restore().is_standby() || job.version() <= topology.restore().first_version()) return false;
+  return (job.replaces_rows() || !job.refilled_ranges().empty()) && job.end() <= kSystemKeyBegin &&
+         !job.name().starts_with(kExactRefillJobPrefix);
+}
+
+std::string make_replaced_range_key(Version version) {
+  std::string key(kReplacedRangePrefix);
+  append_fixed64(key, std::byteswap(version));
+  return key;
+}
+
+Version parse_replaced_range_key(std::string_view key) {
+  return std::byteswap(ByteReader(key.substr(kReplacedRangePrefix.size())).read_fixed64());
+}
 
 std::string make_published_part_key(const proto::ImportJob& job, const proto::ImportPart& part) {
   return make_part_key('p', job, part);
@@ -58,6 +77,13 @@ std::string encode_published_parts(const proto::Topology& topology, Version& rec
   for (const proto::ImportJob& job : topology.imports()) {
     if (job.version() <= recorded_version) continue;
     recorded_version = job.version();
+    if (needs_replacement_record(topology, job)) {
+      proto::KeyRange range;
+      range.set_begin(job.begin());
+      range.set_end(job.end());
+      append_mutation(mutations,
+                      {MutationType::set, make_replaced_range_key(job.version()), range.SerializeAsString()});
+    }
     if (!needs_record(job)) continue;
     std::string row;
     for (const proto::ImportPart& part : job.parts()) {

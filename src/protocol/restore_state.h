@@ -14,7 +14,8 @@ inline RestoreState decode_restore_state(const proto::RestoreState& state) {
           state.skipped_count(),
           state.generation_floor(),
           state.is_standby(),
-          state.is_default_version()};
+          state.is_default_version(),
+          {state.skipped_version_bounds().begin(), state.skipped_version_bounds().end()}};
 }
 
 inline proto::RestoreState encode_restore_state(const RestoreState& state) {
@@ -28,6 +29,8 @@ inline proto::RestoreState encode_restore_state(const RestoreState& state) {
   message.set_generation_floor(state.generation_floor);
   message.set_is_standby(state.is_standby);
   message.set_is_default_version(state.is_default_version);
+  message.mutable_skipped_version_bounds()->Assign(state.skipped_version_bounds.begin(),
+                                                   state.skipped_version_bounds.end());
   return message;
 }
 

@@ -203,6 +203,20 @@ def test_repetition_fails_after_shorter_prefix_is_imported(cluster, tmp_path):
     assert f"another import at version {version}" in require_failure(cluster, *command)
 
 
+def test_repetition_fails_after_some_of_its_rows_are_restored(start_cluster, tmp_path):
+    cluster, path = start_cluster(), write_file(tmp_path / "rows", [(b"p/a", b""), (b"p/b", b"")])
+    require_success(cluster, "set", "q", "")
+    require_success(cluster, "backup", tmp_path / "backup")
+    restore_command = ["restore", tmp_path / "backup", "--yes", "--force", "--prefix"]
+    command = ["import", "--prefix", "p/", path]
+    version = require_success(cluster, *command)["version"]
+    require_success(cluster, "clear", "q")
+    require_success(cluster, *restore_command, "q")
+    assert require_success(cluster, *command)["version"] == version
+    version = require_success(cluster, *restore_command, "p/b")["version"]
+    assert f"another import at version {version}" in require_failure(cluster, *command)
+
+
 def test_restored_cluster_recognizes_repeated_import(start_cluster, tmp_path):
     source, target = start_cluster(), start_cluster()
     command = ["import", "--prefix", "gifts/", write_file(tmp_path / "gifts", [(b"gifts/row", b"sword")])]
@@ -297,14 +311,34 @@ def test_aborted_import_leaves_cluster_empty_for_a_restore(start_cluster, tmp_pa
     assert read_rows(target) == [(b"key", b"value")]
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the import advances to the source's own version")
-def test_import_into_original_reuses_no_version_of_restored_cluster(start_cluster, tmp_path):
-    source, restored = start_cluster(), start_cluster()
+def copy_rows_into_original(start_cluster, tmp_path, command):
+    """Returns a cluster and its restored copy, after `command` has loaded a row of the copy into the original."""
+    source, restored, path = start_cluster(), start_cluster(), tmp_path / "rows"
     require_success(source, "backup", tmp_path / "backup")
     require_success(restored, "restore", tmp_path / "backup")
     require_success(restored, "set", "p/1", "value")
-    (tmp_path / "rows").write_bytes(subprocess.check_output(restored.build_command("scan", "--prefix", "p/")))
-    require_success(source, "import", "--prefix", "p/", tmp_path / "rows")
+    if command == "import":
+        path.write_bytes(subprocess.check_output(restored.build_command("scan", "--prefix", "p/")))
+        require_success(source, "import", "--prefix", "p/", path)
+    else:
+        require_success(restored, "backup", path)
+        require_success(source, "restore", path, "--prefix", "p/", "--yes", "--force")
+    return source, restored
+
+
+@pytest.mark.parametrize("command", ["import", "restore"])
+def test_original_refuses_versions_of_restored_cluster(start_cluster, tmp_path, command):
+    source, restored = copy_rows_into_original(start_cluster, tmp_path, command)
+    version = require_success(restored, "set", "p/2", "value")["version"]
+    with tillerkv.connect(source.addresses) as db:
+        with pytest.raises(tillerkv.TransactionTooOldError, match="not of this cluster"):
+            db.snapshot(version=version).get(b"p/2")
+        with pytest.raises(tillerkv.TransactionTooOldError, match="not of this cluster"):
+            list(db.read_changes(b"p/", b"p0", after_version=version, until_version=db.snapshot().version))
+
+
+def test_import_into_original_reuses_no_version_of_restored_cluster(start_cluster, tmp_path):
+    source, restored = copy_rows_into_original(start_cluster, tmp_path, "import")
     versions = {source: 0, restored: 1}
     for _ in range(500):
         lagging_cluster = min(versions, key=versions.get)
@@ -357,17 +391,35 @@ def test_appended_rows_follow_those_of_a_file_without_snapshot_version(start_clu
 
 def test_file_without_snapshot_version_advances_only_past_possible_versions(start_cluster, tmp_path):
     cluster = start_cluster()
-    for prefix, number, is_passed in ((b"a/", 0x02_1112_1314_15, False), (b"b/", 0x01_1112_1314_15, True)):
+    for prefix, number, is_passed in ((b"a/", 0x04_1112_1314_1516, False), (b"b/", 0x01_1112_1314_15, True)):
         path = write_file(tmp_path / "rows", [(prefix + number.to_bytes(8, "big") + b"x", b"")])
         version = require_success(cluster, "import", "--prefix", prefix.decode(), path)["version"]
-        assert number < version < 1 << 41 if is_passed else version < 1 << 32
+        assert number < version < 1 << 50 if is_passed else version < 1 << 32
+
+
+def import_unmarked_version(cluster, directory, version):
+    path = write_file(directory / "mail", [(b"mail/" + version.to_bytes(8, "big"), b"imported")])
+    return require_success(cluster, "import", "--prefix", "mail/", path)["version"]
+
+
+@pytest.mark.parametrize("version", [0x08_1112_1314_15, 0x03_F112_1314_1516])
+def test_import_advances_past_unmarked_versions_of_restored_cluster(start_cluster, tmp_path, version):
+    assert import_unmarked_version(start_cluster(), tmp_path, version) > version
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not tell which key bytes are versions")
-def test_import_advances_past_unmarked_versions_of_restored_cluster(start_cluster, tmp_path):
-    version = 0x08_1112_1314_15
-    path = write_file(tmp_path / "mail", [(b"mail/" + version.to_bytes(8, "big"), b"imported")])
-    assert require_success(start_cluster(), "import", "--prefix", "mail/", path)["version"] > version
+def test_import_advances_past_unmarked_versions_beyond_the_estimate(start_cluster, tmp_path):
+    assert import_unmarked_version(start_cluster(), tmp_path, 0x04_1112_1314_1516) > 0x04_1112_1314_1516
+
+
+def test_same_unmarked_file_keeps_versions_of_restored_cluster_distinct(start_cluster, tmp_path):
+    source, restored = start_cluster(), start_cluster()
+    require_success(source, "backup", tmp_path / "backup")
+    require_success(restored, "restore", tmp_path / "backup")
+    versions = {cluster: import_unmarked_version(cluster, tmp_path, 1 << 49) for cluster in (source, restored)}
+    with tillerkv.connect(max(versions, key=versions.get).addresses) as db:
+        with pytest.raises(tillerkv.TransactionTooOldError, match="not of this cluster"):
+            db.snapshot(version=min(versions.values())).get(b"key")
 
 
 def test_import_accepts_snapshot_version_beyond_limit_of_version_advance(start_cluster, tmp_path):

@@ -5,7 +5,6 @@ import signal
 import subprocess
 import types
 
-import pytest
 from archive_support import start_archiver
 from local_cluster import wait_until
 from node_proxy import start_node_proxy
@@ -50,7 +49,6 @@ def test_forced_restore_is_repeated_after_its_gap_has_closed(start_cluster, tmp_
     repeat_forced_restore(start_cluster, tmp_path, is_gap_closed=True)
 
 
-@pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="the completion leaves the other command's job active")
 def test_killed_concurrent_repetition_blocks_no_commit(start_cluster, tmp_path):
     source, restored, archive = start_cluster(), start_cluster("--nodes", 1), tmp_path / "archive"
     with start_archiver(source, archive):

@@ -181,7 +181,6 @@ def test_import_refills_its_prefix_while_system_rows_are_lost(start_cluster, tmp
     assert read_rows(cluster, b"p/", b"p0") == rows
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the record of the first import is lost too")
 def test_consumed_import_is_not_repeated_as_a_refill(start_cluster, tmp_path):
     source, restored = start_cluster(), start_cluster("--tables", 6)
     command = ("import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", [(b"p/1", b"gift")]))
@@ -191,9 +190,53 @@ def test_consumed_import_is_not_repeated_as_a_refill(start_cluster, tmp_path):
     # Only the system rows of this cluster record the import.
     require_success(restored, "restore", tmp_path / "backup")
     assert lose_shard(restored)["begin"] == ""
+    assert "may have published this input" in require_failure(restored, *command)
+
+
+def refill_gift_without_system_rows(cluster, directory):
+    """Returns the command of the import."""
+    assert lose_shard(cluster)["begin"] == ""
+    command = ("import", "--prefix", "p/", write_file(directory / "rows.jsonl", [(b"p/1", b"gift")]))
+    require_success(cluster, *command)
+    return command
+
+
+def test_import_without_system_rows_is_recorded_after_many_later_jobs(start_cluster, tmp_path):
+    cluster = start_cluster("--tables", 6)
+    require_success(cluster, "backup", tmp_path / "backup")
+    command = refill_gift_without_system_rows(cluster, tmp_path)
+    # Each of these divides the lost range, and the refill has a job for each piece.
+    for index in range(17):
+        require_success(cluster, "import", "--prefix", f"q{index:02}/", write_file(tmp_path / "empty", []))
+    require_success(cluster, "restore", tmp_path / "backup", "--lost-shards")
+    require_success(cluster, "clear", "p/1")
+    assert "published this input" in require_failure(cluster, *command)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the batch after the refill writes the record")
+def test_copy_at_refill_of_system_rows_recognizes_earlier_import(start_cluster, tmp_path):
+    source, restored, archive = start_cluster("--tables", 6), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive):
+        command = refill_gift_without_system_rows(source, tmp_path)
+        version = require_success(source, "restore", archive, "--lost-shards")["ranges"][-1]["version"]
+        wait_for_version(archive, version)
+    require_success(restored, "restore", archive, "--version", version)
+    require_success(restored, "clear", "p/1")
     exit_code, result = run_command(restored, *command)
     if exit_code == 0:
         raise ValueError(f"the import has applied again: {result}")
+
+
+def test_repeated_import_fails_after_forced_refill_has_omitted_its_rows(start_cluster, tmp_path):
+    def import_row(cluster, key):
+        import_row_below_key(cluster, tmp_path, key)
+        require_success(cluster, "set", key.decode() + "/later", "")
+
+    setup = kill_user_shard(start_cluster, tmp_path, import_row)
+    declare_disks_lost(setup.cluster, setup.shard["replicas"])
+    require_success(setup.cluster, "restore", setup.backup, "--lost-shards", "--force")
+    command = ("import", "--prefix", setup.key.decode() + "/", tmp_path / "rows.jsonl")
+    assert "has replaced its rows" in require_failure(setup.cluster, *command)
 
 
 def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):

@@ -126,6 +126,7 @@ struct InputSummary {
 
   std::uint64_t fingerprint = 0;
   Version max_snapshot_version = 0;
+  Version max_estimated_version = 0;
 };
 
 struct InputFiles {
@@ -150,6 +151,7 @@ struct InputFiles {
         const std::lock_guard lock(mutex);
         summary.fingerprint += hash;
         summary.max_snapshot_version = std::max(summary.max_snapshot_version, parsed->max_snapshot_version);
+        summary.max_estimated_version = std::max(summary.max_estimated_version, parsed->max_estimated_version);
       }
     }));
     return summary;
@@ -183,6 +185,7 @@ Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, con
   sampler.finish_sample();
   plan.fingerprint = summary->fingerprint;
   plan.source_version = summary->max_snapshot_version;
+  plan.estimated_source_version = summary->max_estimated_version;
   return ImportSource{plan.sampled_bytes,
                       [files, expected = *summary](Transfer& transfer, const SortedRunSink& sink) -> Result<void> {
                         Result<InputSummary> actual = files.read_sorted_runs(transfer, sink);

@@ -16,9 +16,8 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr std::string_view kUtf8ByteOrderMark = "\xef\xbb\xbf";
-// A cluster that was never restored stays below this. Each restore skips further, so that a restored cluster stays
-// above the versions that an estimate has made its original assign.
-constexpr Version kVersionEstimateLimit = kMinSkippedCount / 2;
+// A cluster stays below this through 15 successive restores. It is a quarter of kMaxReadWriteRestoredVersion.
+constexpr Version kVersionEstimateLimit = 16 * kMaxSkippedCount;
 
 struct RowReference {
   std::uint64_t key_word = 0;  // Orders most rows without a look at their keys.
@@ -155,7 +154,8 @@ Result<void> append_parsed_row(RowParser& parser, std::string_view line, const K
   RETURN_IF_ERROR(validate_restored_row(*key, *value));
   const Result<Version> version = parser.decode_snapshot_version();
   RETURN_IF_ERROR(version);
-  run.max_snapshot_version = std::max(run.max_snapshot_version, *version != 0 ? *version : estimate_key_version(*key));
+  run.max_snapshot_version = std::max(run.max_snapshot_version, *version);
+  if (*version == 0) run.max_estimated_version = std::max(run.max_estimated_version, estimate_key_version(*key));
   append_row(run.rows, *key, *value);
   return {};
 }

@@ -17,8 +17,9 @@ struct LineBlock {
 };
 
 struct ParsedRun {
-  std::string rows;                  // Packed, in key order.
-  Version max_snapshot_version = 0;  // For a line without that field, a bound of the versions in its key.
+  std::string rows;  // Packed, in key order.
+  Version max_snapshot_version = 0;
+  Version max_estimated_version = 0;  // A bound of the versions in the keys of the lines without that field.
 };
 
 // Fails with invalid_argument, and names the file and the line,

@@ -60,6 +60,7 @@ CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows,
       history_timer_(loop.create_timer([this] { advance_history_time(); })) {
   history_timer_->start(kHistoryTimeInterval);
   resolver.set_session_floors(administration.get_restore_state());
+  complete_version_advance(administration.get_restore_state(), resolver);
   const RecordHeader& epoch_start = resolver.get_last_replayed();
   // A reply that changes nothing may repeat an outcome in the adopted records.
   if (commit_point.index < epoch_start.index && is_safeguard_enabled("await_epoch_start")) {

@@ -1,6 +1,26 @@
 #include "leader/pipeline/restore.h"
 
 namespace tillerkv {
+namespace {
+
+// Versions that are derived from an issued one, such as its successor, stay valid.
+constexpr Version kSkippedVersionMargin = Version{1} << 20;
+constexpr std::size_t kMaxSkippedIntervalCount = 16;
+
+RestoreState add_skipped_versions(RestoreState state, Version assigned_version, Version next_version) {
+  std::vector<Version>& bounds = state.skipped_version_bounds;
+  if (bounds.size() >= 2 * kMaxSkippedIntervalCount) bounds.erase(bounds.begin(), bounds.begin() + 2);
+  bounds.push_back(assigned_version + kSkippedVersionMargin);
+  bounds.push_back(next_version - kSkippedVersionMargin);
+  return state;
+}
+
+}  // namespace
+
+void complete_version_advance(const RestoreState& state, Resolver& resolver) {
+  if (state.skipped_version_bounds.empty()) return;
+  resolver.advance_version(state.skipped_version_bounds.back() + kSkippedVersionMargin);
+}
 
 Result<void> execute_restore_step(const RequestView& request, const RestoreState& state, bool is_loading_clients,
                                   Resolver& resolver, ArchiveReplay& replay,
@@ -10,6 +30,11 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
   if (restore.step() == Restore::QUERY) return {};
   if (restore.step() == Restore::ADVANCE_VERSION) {
     if (state.refuses_commits()) return std::unexpected(state.make_refusal());
+    // A shorter advance passes no restored copy of this cluster.
+    if (restore.backup_version() > resolver.get_assigned_version() + kMaxUnrestoredVersion) {
+      RETURN_IF_ERROR(
+          append_state(add_skipped_versions(state, resolver.get_assigned_version(), restore.backup_version())));
+    }
     resolver.advance_version(restore.backup_version());
     return {};
   }

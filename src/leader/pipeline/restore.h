@@ -7,6 +7,10 @@
 
 namespace tillerkv {
 
+// Every new leader calls this, since its predecessor may have logged skipped versions and not the batch that skips
+// them.
+void complete_version_advance(const RestoreState& state, Resolver& resolver);
+
 // Decides one valid restore request into the open batch; the result holds once that batch is committed.
 // Every leader knows the restore state without a read. Copies of a request are harmless:
 // until the restore is complete nothing else writes, and afterwards only conditional steps change anything.

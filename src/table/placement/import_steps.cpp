@@ -8,6 +8,7 @@
 #include "protocol/cluster_version.h"
 #include "protocol/import_jobs.h"
 #include "protocol/lost_ranges.h"
+#include "protocol/published_parts.h"
 #include "protocol/restore_state.h"
 #include "table/placement/import_placement.h"
 
@@ -109,8 +110,24 @@ Result<void> check_topology_size(const proto::Topology& next) {
   return {};
 }
 
+bool has_lost_system_rows(const proto::Topology& topology) {
+  const std::vector<KeyRange> ranges = list_lost_ranges(topology);
+  return !ranges.empty() && ranges.back().end > kSystemKeyBegin;
+}
+
+bool may_record_other_job(const proto::Topology& topology, const proto::ImportJob* job) {
+  // Job IDs are consecutive, so the list is complete if it is as long as the last one.
+  if (topology.restore().backup_id() != 0 || std::cmp_less(topology.imports_size(), get_last_job_id(topology)))
+    return true;
+  return job != nullptr && std::ranges::any_of(topology.imports(), [&](const proto::ImportJob& other) {
+           return &other != job && other.name() == job->name() && needs_record(other);
+         });
+}
+
 // Invalidates `job`.
 void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topology& next) {
+  // The leader writes the records of published parts from this list, and cannot before the refill of the system rows.
+  const bool are_records_deferred = has_lost_system_rows(next);
   job.set_state(state);
   for (proto::ImportPart& part : *job.mutable_parts()) {
     part.clear_begin();
@@ -133,9 +150,10 @@ void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topolo
   const auto position = std::find(jobs.pointer_begin(), jobs.pointer_end(), &job);
   std::rotate(position, position + 1, jobs.pointer_end());
   const auto is_removable = [&](const proto::ImportJob& other) {
+    if (are_records_deferred && (needs_record(other) || needs_replacement_record(next, other))) return false;
     return !is_job_active(other) && other.id() != last_id;
   };
-  if (std::ranges::count_if(jobs, is_removable) > kMaxEndedJobCount)
+  while (std::ranges::count_if(jobs, is_removable) > kMaxEndedJobCount)
     jobs.erase(std::ranges::find_if(jobs, is_removable));
 }
 
@@ -162,6 +180,14 @@ Result<void> publish_job(const ClusterView& view, const Request& request, proto:
   return {};
 }
 
+// Invalidates `job`.
+void abort_job(const std::string& reason, proto::ImportJob& job, proto::Topology& next) {
+  count_probe("import_aborted");
+  job.set_abort_reason(reason);
+  job.clear_parts();
+  end_job(proto::ImportJob::ABORTED, job, next);
+}
+
 // Whether `request` has nothing left to change in the active `job`.
 bool is_step_applied(const Request& request, const proto::ImportJob& job) {
   const proto::ImportPart* part = find_part(job, request.part().index());
@@ -184,10 +210,7 @@ Result<void> apply_step(const ClusterView& view, const Request& request, proto::
     part.set_is_staged(true);
     *part.mutable_totals() = encode_totals(decode_totals(request.part().totals()));
   } else {
-    count_probe("import_aborted");
-    job.set_abort_reason(request.abort_reason());
-    job.clear_parts();
-    end_job(proto::ImportJob::ABORTED, job, next);
+    abort_job(request.abort_reason(), job, next);
   }
   return {};
 }
@@ -224,6 +247,11 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
   }
   reply.set_records_published_parts(get_cluster_version(topology) >= kClusterVersion4);
   const proto::ImportJob* job = find_requested_job(topology, request);
+  reply.set_may_record_other_job(may_record_other_job(topology, job));
+  if (request.job().name().empty() && !request.has_archive_report() && has_lost_system_rows(topology)) {
+    Version recorded_version = 0;
+    reply.set_published_part_mutations(encode_published_parts(topology, recorded_version));
+  }
   if (job) *reply.mutable_job() = *job;
   if (!job || !is_job_active(*job)) return reply;
   Duration min_stall_duration = Duration::max();
@@ -251,6 +279,19 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     (*reply.mutable_server_addresses())[server.name()] = server.address();
   }
   return reply;
+}
+
+void apply_restore_state(proto::RestoreState state, proto::Topology& next) {
+  const bool ends_load =
+      state.is_complete() != next.restore().is_complete() || state.is_standby() != next.restore().is_standby();
+  *next.mutable_restore() = std::move(state);
+  if (!ends_load) return;
+  // These jobs are those of other commands or of followers. They can no longer be published, and would block writes.
+  auto& jobs = *next.mutable_imports();
+  for (auto job = std::ranges::find_if(jobs, is_job_active); job != jobs.end();
+       job = std::ranges::find_if(jobs, is_job_active)) {
+    abort_job("another command has completed the restore or promoted the cluster", *job, next);
+  }
 }
 
 void drop_shard_totals(proto::Topology& next) {

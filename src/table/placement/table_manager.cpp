@@ -5,6 +5,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "protocol/import_jobs.h"
 #include "table/placement/import_steps.h"
 #include "table/placement/membership.h"
@@ -158,7 +159,8 @@ Result<void> TableManager::execute_import_step(const proto::ImportRequest& reque
 Result<void> TableManager::append_restore_state(proto::RestoreState state) {
   if (state.is_complete() && state.first_version() == 0) state.set_first_version(log_.get_commit_point().version);
   return change_topology([&](proto::Topology& next) {
-    *next.mutable_restore() = std::move(state);
+    if (get_cluster_version(next) < kClusterVersion4) state.clear_skipped_version_bounds();
+    apply_restore_state(std::move(state), next);
     return Result<void>();
   });
 }

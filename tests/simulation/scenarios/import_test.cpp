@@ -21,7 +21,7 @@ class ImportTest : public Scenario {
     ClusterOptions options = get_default_options();
     options.table_count = table_count;
     options.node.store.management.dead_server_timeout = dead_server_timeout_;
-    start_cluster(options);
+    start_cluster(options, has_workload_);
     database_ = connect_client(get_follower());
     for (std::uint32_t index = 0; index < part_count; ++index) {
       const ImportPlan plan{
@@ -55,6 +55,12 @@ class ImportTest : public Scenario {
 
   Result<Version> publish_job() {
     return wait_for(importers_.front().publish_job([](std::string_view /*reason*/) {}));
+  }
+
+  void clear_key(const std::string& key) {
+    const Transaction transaction = database_->begin();
+    require_value(transaction.clear(key));
+    require_value(wait_for(transaction.commit()));
   }
 
   // Returns once the request for the commit is held on its way to a node.
@@ -99,6 +105,7 @@ class ImportTest : public Scenario {
   }
 
   Duration dead_server_timeout_ = ManagementOptions().dead_server_timeout;
+  bool has_workload_ = true;
   std::optional<Database> database_;
   std::deque<PartImporter> importers_;
 };
@@ -219,6 +226,32 @@ TEST_F(ImportTest, NextLeaderRecordsPublishedParts) {
   EXPECT_FALSE(*has_recorded_parts);
   get_cluster().kill_process(get_leader());
   wait_until([&] { return *has_recorded_parts; });
+}
+
+TEST_F(ImportTest, RecognizesRepetitionAfterManyLaterImports) {
+  has_workload_ = false;
+  begin_parts(3, 1);
+  require_value(wait_for(stage_part(0)));
+  const Version version = require_value(publish_job());
+  ImportPlan plan{.job_name = "later", .range = get_prefix_range("q/")};
+  std::string rows;
+  append_row(rows, "q/row", "");
+  for (plan.fingerprint = 1; plan.fingerprint <= 100; ++plan.fingerprint) {
+    PartImporter importer(*database_, plan, 20s);
+    require_value(wait_for(importer.begin_part()));
+    require_value(wait_for(importer.finish_part(require_value(wait_for(importer.stage_sorted_run(0, rows))))));
+    require_value(wait_for(importer.publish_job([](std::string_view /*reason*/) {})));
+    require_value(wait_for(importer.close_importer()));
+    clear_key("q/row");
+  }
+  ASSERT_EQ(find_job(get_monitor().get_topology(), 1), nullptr);
+  const auto repeat_import = [&] {
+    const ImportPlan first_plan{.job_name = "job", .range = get_prefix_range("p/")};
+    return wait_for(importers_.emplace_back(*database_, first_plan, 20s).begin_part());
+  };
+  EXPECT_EQ(require_value(repeat_import()).version, version);
+  clear_key(format_key(0));
+  EXPECT_EQ(get_result_name(repeat_import()), "invalid_argument");
 }
 
 // A restore that is resumed after the archive's row files have changed has other sorted runs.

@@ -153,6 +153,18 @@ TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
   }
 }
 
+TEST_F(RestoreTest, SuccessorSkipsVersionsThatItsPredecessorHasRecorded) {
+  proto::CommitRequest request = make_step(Restore::ADVANCE_VERSION);
+  request.mutable_admin()->mutable_restore()->set_backup_version(kMaxSkippedCount);
+  ASSERT_EQ(execute_step(request), "success");
+  complete_version_advance(state, standby);
+  EXPECT_EQ(standby.get_assigned_version(), leader.get_assigned_version());
+  EXPECT_FALSE(state.check_version(kMinSkippedCount));
+  for (const Version version : {kBase.last_version, kBase.last_version + 1, kMaxSkippedCount, commit_batch()}) {
+    EXPECT_TRUE(state.check_version(version)) << version;
+  }
+}
+
 class StandbyClusterTest : public RestoreTest {
  protected:
   void SetUp() override {

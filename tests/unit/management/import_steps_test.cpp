@@ -10,6 +10,7 @@
 #include "protocol/cluster_version.h"
 #include "protocol/import_jobs.h"
 #include "protocol/release.h"
+#include "protocol/restore_state.h"
 #include "protocol/topology_difference.h"
 
 namespace tillerkv {
@@ -95,6 +96,42 @@ class ImportStepsTest : public testing::Test {
   ClusterView view_;
   Request request_;
 };
+
+TEST_F(ImportStepsTest, ReplyTellsWhetherRecordsMayHoldAnotherJobWithTheName) {
+  create_cluster(3, 1);
+  const auto add_published_job = [&](std::string name, std::uint64_t id) {
+    change_topology([&](proto::Topology& topology) {
+      proto::ImportJob& job = *topology.add_imports() = request_.job();
+      job.set_name(std::move(name));
+      job.set_id(id);
+      job.set_state(proto::ImportJob::PUBLISHED);
+      job.add_parts()->mutable_totals()->set_row_count(1);
+    });
+    return describe_import(view_, request_).may_record_other_job();
+  };
+  EXPECT_FALSE(add_published_job("other", 1));
+  EXPECT_FALSE(add_published_job("job", 2));
+  const auto topology = view_.topology;
+  EXPECT_TRUE(add_published_job("job", 3));
+  view_.topology = topology;
+  EXPECT_TRUE(add_published_job("other", 4)) << "job 3 is no longer listed";
+}
+
+TEST_F(ImportStepsTest, EndOfRestoreAndPromotionAbortActiveJob) {
+  create_cluster(3, 1);
+  ASSERT_EQ(execute_step(Request::RESERVE), "changed");
+  const auto stays_active = [&](const RestoreState& state, const RestoreState& next_state) {
+    proto::Topology next = *view_.topology;
+    *next.mutable_restore() = encode_restore_state(state);
+    apply_restore_state(encode_restore_state(next_state), next);
+    return is_job_active(next.imports(0));
+  };
+  const RestoreState complete{.backup_id = 7, .is_complete = true};
+  EXPECT_FALSE(stays_active({.backup_id = 7}, complete));
+  EXPECT_FALSE(stays_active({.backup_id = 7, .is_complete = true, .is_standby = true}, complete));
+  EXPECT_TRUE(stays_active({.backup_id = 7}, {.backup_id = 7, .backup_version = 5}));
+  EXPECT_TRUE(stays_active(complete, {.backup_id = 7, .is_complete = true, .skipped_version_bounds = {1, 2}}));
+}
 
 TEST_F(ImportStepsTest, MovesAreStalledOnlyWhileNoTargetCopiesRows) {
   create_cluster(4, 1);

@@ -90,10 +90,26 @@ TEST_F(PublishedPartsTest, UpgradeRecordsEarlierJobs) {
 }
 
 TEST_F(PublishedPartsTest, RestoresAndJobsWithoutRowsAreNotRecorded) {
-  (*topology_.add_imports() = create_job(1)).set_replaces_rows(true);
+  proto::ImportJob& refill = *topology_.add_imports() = create_job(1);
+  refill.set_name(std::string(kExactRefillJobPrefix));
+  refill.set_replaces_rows(true);
   (*topology_.add_imports() = create_job(2)).set_end(std::string(kKeySpaceEnd));
   (*topology_.add_imports() = create_job(3)).mutable_parts(0)->clear_totals();
   EXPECT_FALSE(record_parts());
+}
+
+TEST_F(PublishedPartsTest, PrefixRestoreRecordsOnlyItsRangeAndFollowerRecordsNothing) {
+  (*topology_.add_imports() = create_job(5)).set_replaces_rows(true);
+  topology_.mutable_restore()->set_is_standby(true);
+  EXPECT_FALSE(record_parts());
+  topology_.mutable_restore()->set_is_standby(false);
+  topology_.mutable_restore()->set_first_version(5);
+  recorded_version_ = 0;
+  EXPECT_FALSE(record_parts());
+  (*topology_.add_imports() = create_job(6)).set_replaces_rows(true);
+  EXPECT_TRUE(record_parts());
+  ASSERT_EQ(rows_.size(), 1);
+  EXPECT_EQ(parse_replaced_range_key(rows_.begin()->first), 6);
 }
 
 }  // namespace
