@@ -20,6 +20,11 @@ Any command that continues the load as a follower or with `--version` now clears
 The begun version cannot be replaced, since a process of the earlier command may still publish its rows. If that version expires or loses a file, the cluster, which holds no served rows, must be created again.
 A follower now says so instead of retrying forever. `test_first_load_restarts_after_its_version_has_become_unrestorable` is an expected failure.
 
+Two fixes were designed, and not built. A follower could load the newer rows under the begun version, with its cursor among them. But the leader advances the cluster's version only past the begun one, so a prompt promotion could reuse versions.
+The leader could replace the begun version. It must then refuse each reservation and publication of an earlier process, of any release, and tell a published job of the old version from one of the new.
+That needs a new field in the topology and a job name for each version. A mistake there serves the rows of one version as those of another, whereas the bug costs the creation of an empty cluster.
+
 A leader of 0.3.0 does not record who chose the version. Against such a cluster, a repetition or a later `--part` by this release's command is refused if the archive has grown, and names the `--version` to add.
 `test_restore_in_parts_into_previous_release_needs_no_version` is an expected failure. Such a cluster has the same state after a follower's part as after a plain restore's, so accepting
 the command would bring this page's bug back. A mark in the random `skipped_count` could record the first command, but no later one could clear it.
+The same holds for a mark in a part's fingerprint, since a follower resumes the begun part. If the fingerprint depended on the kind of command instead, parts with and without `--version` would refuse each other. Neither was built.

@@ -30,7 +30,9 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
     visit_mutations(mutations, std::bind_front(&MutationOverlay::add_mutation, &plan.overlay));
   };
   // The log lacks the rows of an import. Unless the archive has them, the range keeps those that preceded it.
-  const auto add_import = [&](Version version, const proto::ImportJob& job) {
+  const auto add_import = [&](Version version, std::string_view job_name, const proto::ImportJob& job) {
+    // An exact refill recreates the rows that the earlier commits yield.
+    if (job_name == get_lost_shard_job_name(/*is_exact=*/true)) return;
     const std::optional<Version> source_version =
         job.version() == version ? find_restored_version(job, archive) : std::nullopt;
     if (source_version) {
@@ -42,7 +44,7 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
   const auto add_archived_import = [&](const ArchivedCommit& commit) -> Result<void> {
     const Result<proto::ImportReply> imports = query_imports(client, std::string(commit.annotation)).wait();
     RETURN_IF_ERROR(imports);
-    add_import(commit.version, imports->job());
+    add_import(commit.version, commit.annotation, imports->job());
     return {};
   };
   const auto read_archive = [&](const LogInterval& versions) {
@@ -62,7 +64,7 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
       record->visit_entries([&](Version version, std::string_view mutations) {
         if (version <= versions.after_version) return;
         const proto::ImportJob* job = record->find_publication();
-        job != nullptr ? add_import(version, *job) : add_mutations(mutations);
+        job != nullptr ? add_import(version, job->name(), *job) : add_mutations(mutations);
       });
     }
     return page->version;

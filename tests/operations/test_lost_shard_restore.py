@@ -173,6 +173,17 @@ def test_live_log_replaces_missing_log_file_that_no_writer_has_marked(start_clus
     assert read_rows(cluster) == [(b"item/1", b"sword")]
 
 
+def test_second_loss_is_refilled_from_the_same_backup(start_cluster, tmp_path):
+    cluster, backup, dead_names = start_cluster("--tables", 9), tmp_path / "backup", []
+    require_success(cluster, "backup", backup)
+    for key in ("first", "second"):
+        require_success(cluster, "set", key, "value")
+        dead_names += lose_shard(cluster, dead_names=dead_names)["replicas"]
+        (restored,) = require_success(cluster, "restore", backup, "--lost-shards")["ranges"]
+        assert restored["missing_versions"] == []
+    assert read_rows(cluster) == [(b"first", b"value"), (b"second", b"value")]
+
+
 def test_import_refills_its_prefix_while_system_rows_are_lost(start_cluster, tmp_path):
     cluster = start_cluster("--tables", 6)
     assert lose_shard(cluster)["begin"] == ""
