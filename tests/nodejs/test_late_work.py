@@ -44,3 +44,23 @@ def test_unawaited_function_may_read_the_commit_id_after_the_commit(db, shared_c
     command = ["node", "--eval", script, PACKAGE_DIRECTORY, shared_cluster.addresses]
     assert subprocess.check_output(command, text=True, timeout=300) == "bigint\n"
     assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize(
+    "function_name, call",
+    [
+        ("get", 'db.begin().get("key")'),
+        ("set", 'db.run((tx) => tx.set("key", ""))'),
+        ("commit", "db.begin().commit()"),
+        ("finishAttempt", 'db.run((tx) => tx.set("key", ""))'),
+        ("deleteClient", 'db.deleteClient("actor")'),
+    ],
+)
+def test_call_fails_if_the_addon_cannot_throw(db, shared_cluster, function_name, call):
+    """In a worker thread that is being stopped, a function of the addon returns undefined instead."""
+    script = f"""require(process.argv[1] + "/dist/tillerkv.node").{function_name} = () => undefined;
+const db = require(process.argv[1]).connect(process.argv[2]);
+{call}.catch((error) => console.log(error.message)).finally(() => db.close({{ timeoutMs: 0 }}));"""
+    command = ["node", "--eval", script, PACKAGE_DIRECTORY, shared_cluster.addresses]
+    assert "the thread is being stopped" in subprocess.check_output(command, text=True, timeout=300)
+    assert db.snapshot().get(b"key") is None

@@ -76,9 +76,23 @@ class Exports {
  public:
   explicit Exports(Napi::Object object) : object_(object) {}
 
+  // While a worker thread is being stopped, JavaScript may still run, but a function that throws returns `undefined`.
+  // So a success returns `null` in place of that value; see src/native.ts.
   template <typename Function>
   void add_function(const char* name, Function function) {
-    object_.Set(name, Napi::Function::New(object_.Env(), std::move(function), name));
+    auto call_function = [function = std::move(function)](Arguments arguments) -> Napi::Value {
+      const Napi::Env env = arguments.Env();
+      // This throws from the stop on, so that no commit can follow a call that has failed in that way.
+      std::ignore = env.Undefined().ToBoolean();
+      if constexpr (std::is_void_v<std::invoke_result_t<const Function&, Arguments>>) {
+        function(arguments);
+        return env.Null();
+      } else {
+        const Napi::Value result = function(arguments);
+        return result.IsUndefined() ? env.Null() : result;
+      }
+    };
+    object_.Set(name, Napi::Function::New(object_.Env(), std::move(call_function), name));
   }
 
  private:

@@ -152,6 +152,20 @@ interface Native {
   addPendingCalls(count: number): number;
 }
 
+type AddonFunction = (...parameters: unknown[]) => unknown;
+
+/** The addon returns `null` for no value, and `undefined` if it cannot throw because its thread is being stopped. */
+function wrapFunction(name: string, addonFunction: AddonFunction): AddonFunction {
+  return (...parameters) => {
+    const result = addonFunction(...parameters);
+    if (result === undefined) throw new Error(`the thread is being stopped, so the outcome of ${name} is unknown`);
+    return result ?? undefined;
+  };
+}
+
 // eslint-disable-next-line @typescript-eslint/no-require-imports -- Bundlers and file tracers recognize only this form.
-export const native = require("./tillerkv.node") as Native;
+const addon = require("./tillerkv.node") as Record<string, AddonFunction>;
+export const native = Object.fromEntries(
+  Object.entries(addon).map(([name, addonFunction]) => [name, wrapFunction(name, addonFunction)]),
+) as unknown as Native;
 native.setErrorFactory(createError);
