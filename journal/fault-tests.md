@@ -628,3 +628,9 @@ when the server deleted a temporary directory of its history during the listing.
 | Those of staged files, of damaged files, and the model comparisons | A directory vanishes during a listing | `list_server_files` skips it, and staged files are listed by their exact path |
 | `test_repair.py` | By inspection: a compaction or a trim deletes a listed file | That file is skipped. The tests still require that a file held the value |
 | `test_servers_without_log_take_their_health_from_log_members` | By inspection: one read of `/proc/net/tcp` can repeat or omit a socket while others open and close | It counts distinct sockets, and repeats the read until it shows the three connections |
+
+## Shard bounds with escapes
+
+`test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored` once found 100 rows absent that it did not count as lost. A reduced copy failed in 1 of 22 runs, and showed that no row was lost:
+a shard's bound was `row/06` and 18 zero bytes, and the test compared keys with the escaped text of that bound. By reading, the search for a split key yields such a bound if a flush changes the sizes meanwhile.
+That test and `kill_user_shard` now decode each bound before they compare it.

@@ -5,6 +5,7 @@ import tillerkv
 from archive_support import decode_text, start_archiver
 from lost_shard_support import kill_user_shard
 from test_backup import require_failure
+from test_import import encode_text
 from test_standby_cluster import follow_until_report, wait_until_replayed
 from test_zones import KEYS, read_rows, run_command, run_successfully, write_row
 
@@ -12,7 +13,8 @@ from test_zones import KEYS, read_rows, run_command, run_successfully, write_row
 def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_cluster, tmp_path):
     setup = kill_user_shard(start_cluster, tmp_path)
     cluster, rows, shard, lost_key = setup.cluster, setup.rows, setup.shard, setup.key
-    range_text = f'no readable replica: ["{shard["begin"]}", '
+    quoted_bytes = decode_text(shard["begin"])[:80]  # A message omits the rest of a key.
+    range_text = f'no readable replica: ["{encode_text(quoted_bytes)}"'
     assert any(range_text in problem for problem in cluster.get_status()["problems"])
 
     results = [run_successfully(cluster, "drain", name, "--force")[0] for name in shard["replicas"]]
