@@ -12,9 +12,10 @@ The leader writes no system row before their refill. It then writes the records 
 - **Test.** `test_import_without_system_rows_is_recorded_after_many_later_jobs`.
 - **Cost.** The topology grows by those jobs until the first job after the refill ends.
 
-## At the refill's own version (open)
+## At the refill's own version
 
 - **Symptom.** A cluster that was restored at exactly that version applied the import again.
 - **Cause.** The records are in the next batch.
-- **Attempt.** The leader's reply now holds the missing records, which the refill has yet to add to its rows.
-- **Test.** `test_copy_at_refill_of_system_rows_recognizes_earlier_import`, an expected failure.
+- **Fix.** The leader's reply holds the missing records, and the refill adds them to its rows.
+- **Test.** `test_copy_at_refill_of_system_rows_recognizes_earlier_import`.
+- **Cost.** One more query for each lost range.

@@ -6,6 +6,7 @@
 #include "backup/mutation_overlay.h"
 #include "backup/prefix_restore.h"
 #include "client/feed/log_page.h"
+#include "protocol/published_parts.h"
 
 namespace tillerkv {
 namespace {
@@ -72,6 +73,10 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
   Result<std::vector<LogInterval>> gaps = read_later_commits(
       client, archive, {plan.restored.result.backup_version, live_version}, {read_archive, read_live_log});
   RETURN_IF_ERROR(gaps);
+  // The leader could not log these records. Without them, the refill's own version would lack them.
+  const Result<proto::ImportReply> imports = query_imports(client).wait();
+  RETURN_IF_ERROR(imports);
+  add_mutations(imports->published_part_mutations());
   missing_versions.insert(missing_versions.end(), gaps->begin(), gaps->end());
   std::ranges::sort(missing_versions, {}, &LogInterval::after_version);
   return {};
@@ -155,7 +160,7 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
 }  // namespace
 
 std::string get_lost_shard_job_name(bool is_exact) {
-  return derive_job_name(is_exact ? "lost-shards-exact" : "lost-shards", {});
+  return derive_job_name(is_exact ? kExactRefillJobPrefix : "lost-shards", {});
 }
 
 Result<std::string> find_lost_shard_job_name(const client::RawClient& client) {

@@ -224,7 +224,6 @@ def test_import_without_system_rows_is_recorded_after_many_later_jobs(start_clus
     assert "published this input" in require_failure(cluster, *command)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the batch after the refill writes the record")
 def test_copy_at_refill_of_system_rows_recognizes_earlier_import(start_cluster, tmp_path):
     source, restored, archive = start_cluster("--tables", 6), start_cluster(), tmp_path / "archive"
     with start_archiver(source, archive):
