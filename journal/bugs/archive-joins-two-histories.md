@@ -21,4 +21,6 @@ only, and a backup from before the last 16 recovery elections cannot be proved t
 A backup from before a `trust` on older disks and one from after it can then have equal manifests, so no function of the manifest and the cluster's history tells them apart.
 Refusing both would stop the archive at the upgrade of every cluster that has had a power loss, and make its refills drop commits, so both are accepted.
 The manifest's times do not help: 0.3.0 takes them from the writer's clock, and a recovery election records no time of its own.
+A narrower rule was built and undone: refuse only if this release held such an election. It refused the abandoned backup of the test, and also a true one:
+on real processes, a writer of 0.3.0 continued through a power loss of an upgraded cluster, and its successor exited with `wrong_cluster`. A refill from that archive would count all later commits as missing.
 `ExpectedFailureRefusesAbandonedBackupOfAnEarlierRelease` shows the open case. It ends with the first write of a newer writer under a newer leader.

@@ -27,3 +27,4 @@ The same loss of the cluster would then cost the range and also all later commit
 
 *Withholding the success does prevent the loss, and was the first form of the wait* for a writer without a target. It is this page's bug: it broke programs that import while a target is down, which 0.3.0 allows and an existing test requires.
 It was not tried for a stopped writer, where it breaks the same programs. The cluster also cannot tell a stopped writer from a retired one, so every later import would fail until a new command removed that archive.
+A prefix restore must not depend on a stopped writer at all, since it is the tool for an incident.

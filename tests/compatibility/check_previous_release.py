@@ -99,3 +99,29 @@ def test_import_into_previous_release_waits_for_the_archive(tmp_path):
             command = cluster.build_command("import", "--prefix", "p/", input_path, "--timeout", 10)
             if subprocess.run(command, timeout=TIMEOUT_SECONDS).returncode == 0:
                 raise LookupError("the archive lacks the imported rows")
+
+
+# Not strict: an election during the loss of the shard lets the reload succeed.
+@pytest.mark.xfail(strict=False, raises=ChildProcessError, reason="its leader requires the lost cursor's version")
+def test_standby_of_previous_release_reloads_its_system_rows(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(pathlib.Path(__file__).parents[1] / "operations")
+    from test_lost_shard_restore import lose_shard, start_follower, wait_until_replayed
+
+    archive_path, arguments = tmp_path / "archive", ["--tables", 6]
+    with (
+        start_cluster(BINARY, tmp_path / "source", ["--base-port", find_base_port()]) as source,
+        start_cluster(PREVIOUS_BINARY, tmp_path / "standby", ["--base-port", find_base_port(), *arguments]) as standby,
+        start_archiver(source, archive_path),
+    ):
+        standby.binary = BINARY
+        with start_follower(source, standby, archive_path):
+            wait_until_replayed(source, standby)
+        lose_shard(standby)
+        command = standby.build_command("restore", archive_path, "--follow")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as follower:
+            try:
+                report = next(line for line in follower.stderr if "may have moved" in line or "replaying" in line)
+            finally:
+                follower.kill()
+    if "may have moved" in report:
+        raise ChildProcessError(report)
