@@ -29,5 +29,4 @@ The loss came from the leader, which ended a move once the target held the reten
    but the leader advances the log's time during every move. Each server now also reports them (`IsReportedByServersThatOnlyFindItInLog`). A restarted server does not see the earlier records.
    So while no server knows all logged pins, a source stays if it may be the last replica of any unexpired version (`LastReplicaWithOldVersionsStaysUntilSomeServerKnowsAllPins`).
    Such a move ends up to 60 s after a restart of all servers; no other cost was measured.
-   By reading, two cases remain in which the restarts lose a silent client's snapshot. The log names only the oldest pin, which may be of a version that the source lacks too.
-   And before the cluster's first version has expired, a restarted server looks like any other.
+   Two cases remained, which have [their own page](drain-misses-unreported-pins.md).

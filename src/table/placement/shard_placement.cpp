@@ -5,6 +5,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/import_jobs.h"
+#include "protocol/log_record.h"
 #include "table/placement/name_list.h"
 #include "table/placement/shard_balancing.h"
 #include "table/placement/shard_repair.h"
@@ -83,11 +84,12 @@ class ShardMoves {
     for (const std::string& name : shard_.replicas()) {
       if (name != source) other_version = std::min(other_version, find_oldest_version(name));
     }
-    const auto is_last_copy = [&](Version version) { return source_version <= version && version < other_version; };
+    // The log and the reports name only the oldest pins, so each later version may be pinned too.
+    const auto may_need_source = [&](Version pinned_version) { return pinned_version < other_version; };
     const auto has_such_pin = [&](const auto& entry) {
       const auto& status = entry.second.status;
-      return status && (std::ranges::any_of(status->pins(), is_last_copy, &proto::PinReport::version) ||
-                        std::ranges::any_of(status->unrenewed_pin_versions(), is_last_copy));
+      return status && (std::ranges::any_of(status->pins(), may_need_source, &proto::PinReport::version) ||
+                        std::ranges::any_of(status->unrenewed_pin_versions(), may_need_source));
     };
     return source_version < other_version &&
            (may_have_unknown_pin_below(other_version) || std::ranges::any_of(view_.servers, has_such_pin));
@@ -96,13 +98,13 @@ class ShardMoves {
   // After all servers have restarted, each version from the GC watermark on may have a pin that none of them reports.
   // A server proposes a watermark only once it knows all logged pins, and once the first version has expired.
   bool may_have_unknown_pin_below(Version version) const {
-    Version gc_watermark = 0;
+    Version gc_watermark = kGenesisPoint.version;
     for (const auto& [name, server] : view_.servers) {
       if (!server.status) continue;
       if (server.status->proposed_gc_watermark() != 0) return false;
       gc_watermark = std::max(gc_watermark, server.status->gc_watermark());
     }
-    return gc_watermark != 0 && gc_watermark < version;
+    return gc_watermark < version;
   }
 
   // Higher for a server that is more useful to keep.
