@@ -19,4 +19,4 @@ That report was [tried and dropped before](disk-replacements-end-retention.md), 
 **A follow-up.** After a source had timed out during that question, the copy asked it first again, which cost another 5 s. It now goes last. The same test showed this for five of eight seeds.
 
 **A defect of the test.** For 3 of 16 other seeds, its check that the returned replica had copied rows failed. The leader had moved the shard to the zone's other table server, which had caught up first,
-so the returned one had nothing to copy. The check now applies to the zone's present replica.
+so the returned one had nothing to copy. That other server now returns only after the replica has caught up, and the test requires that the replica keeps the shard. It passed for 32 of 32 seeds.

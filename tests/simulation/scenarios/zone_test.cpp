@@ -59,22 +59,22 @@ class ZoneTest : public Scenario {
       for (Machine* machine : get_cluster().list_zone_machines(get_table(index).zone))
         get_cluster().cut_power(*machine);
     };
+    // It returns after the zone's replica has caught up. Otherwise the leader could move the shard to it.
+    const auto get_spare_table = [&](int index) -> Machine& { return get_table(index + options.zone_count); };
     const auto start_zone = [&](int index) {
-      for (Machine* machine : get_cluster().list_zone_machines(get_table(index).zone))
-        get_cluster().start_process(*machine);
+      for (Machine* machine : get_cluster().list_zone_machines(get_table(index).zone)) {
+        if (machine != &get_spare_table(index)) get_cluster().start_process(*machine);
+      }
       get_monitor().reconnect_table(get_table(index));
       const std::uint64_t commit_index = get_monitor().get_commit_index();
       wait_until([&] { return get_monitor().has_log_caught_up(get_table(index), commit_index); });
     };
     const auto wait_for_rows = [&](int index) {
       const std::uint64_t commit_index = get_monitor().get_commit_index();
-      // The leader may move the shard to the zone's other table server before the returned replica has caught up.
-      const auto get_replica = [&]() -> Machine& {
-        const proto::Shard& shard = get_monitor().get_topology().shards(0);
-        return get_table(contains_name(shard.replicas(), get_table(index).name) ? index : index + options.zone_count);
-      };
-      wait_until([&] { return get_monitor().have_rows_caught_up(get_replica(), commit_index); });
-      EXPECT_EQ(get_monitor().get_shard_status(get_replica()).copied_bytes() > 0, has_log_gap) << index;
+      wait_until([&] { return get_monitor().have_rows_caught_up(get_table(index), commit_index); });
+      EXPECT_THAT(get_monitor().get_topology().shards(0).replicas(), testing::Contains(get_table(index).name));
+      EXPECT_EQ(get_monitor().get_shard_status(get_table(index)).copied_bytes() > 0, has_log_gap) << index;
+      get_cluster().start_process(get_spare_table(index));
     };
     stop_zone(0);
     run_for(20s);
