@@ -96,6 +96,8 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
+    // The write would fail the store, which then flushes nothing, and locate_damage needs the file to be a table.
+    if (reads_damaged_ingestion(entries)) RETURN_IF_ERROR(flush_ingestions());
     const std::lock_guard write_lock(write_mutex_);
     if (has_failed_ || is_buffer_full() || undoes_unsealed_write(entries)) {
       RETURN_IF_ERROR(seal_buffer());
@@ -517,6 +519,32 @@ class RocksRowStore final : public RowStore {
     }
     empty_ranges_.confirm_candidate(candidate, empty_range, scan.version);
     return result;
+  }
+
+  // Whether an atomic mutation in `entries` needs a row that an unflushed ingestion cannot supply.
+  bool reads_damaged_ingestion(std::span<const VersionedMutations> entries) {
+    const std::shared_ptr<const ReadView> view = get_view();
+    if (view->ingestions.empty()) return false;
+    bool is_damaged = false;
+    for (const VersionedMutations& entry : entries) {
+      visit_mutations(entry.mutations, [&](const Mutation& mutation) {
+        if (is_damaged || !is_atomic(mutation.type) || mutation.type == MutationType::add) return;
+        RowSegment segment;
+        std::string value;
+        const Result<void> read =
+            database_.append_value(*view, HashedKey(mutation.key), kNewestVersion, segment, value);
+        is_damaged = !read && read.error().message.contains(kStagedLinkPrefix);
+      });
+    }
+    return is_damaged;
+  }
+
+  // Returns once reads find the ingested rows in tables.
+  Result<void> flush_ingestions() {
+    RETURN_IF_ERROR(flush_writes());
+    std::unique_lock lock(mutex_);
+    state_changed_.wait(lock, [&] { return sealed_buffers_.empty() || !result_; });
+    return result_;
   }
 
   // Requires: write_mutex_ is held.

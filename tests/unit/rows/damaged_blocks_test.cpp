@@ -181,6 +181,23 @@ TEST_F(DamagedBlocksTest, ConfinesDamageThatReadFindsInIngestedFileBeforeItsFlus
   EXPECT_LT(damage->ranges.front().end, "key/010000");
 }
 
+TEST_F(DamagedBlocksTest, ConfinesDamageThatAtomicMutationFindsInIngestedFileBeforeItsFlush) {
+  ASSERT_NO_FATAL_FAILURE(read_damaged_ingestion());
+  std::string mutations;
+  for (int index = 0; index < kRowCount; ++index) {
+    append_mutation(mutations, {MutationType::set_max, fmt::format("key/{:06}", index), encode_number(1)});
+  }
+  const VersionedMutations entry{version_ + 1, mutations};
+  const Result<void> result = store_->write_mutations({&entry, 1}, "later");
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::corruption);
+  const Result<FileDamage> damage = store_->locate_damage();
+  ASSERT_TRUE(damage) << damage.error().message;
+  EXPECT_EQ(damage->ranges.size(), 1);
+  reopen_store();
+  EXPECT_EQ(read_value(*store_, "key/000000", version_), std::string(100, 'v'));
+}
+
 TEST_F(DamagedBlocksTest, NeedsNoErasureIfLaterWritesHideDamageOfIngestedFile) {
   ASSERT_NO_FATAL_FAILURE(read_damaged_ingestion());
   std::string mutations;
