@@ -9,6 +9,6 @@ the last publication.
 
 **Fix.** Such a publication clears only the keys that the replica still serves. The others are missing already, and their copy obtains the import from its source's history.
 
-**Test.** `ImportTest.SnapshotBetweenTwoImportsSurvivesReplacedDisks`.
+**Test.** `RepeatedImportTest.SnapshotBetweenTwoImportsSurvivesReplacedDisks`.
 
 **Cost.** If a version between the imports is retained, the rebuild copies the rows of both, and those of the second through the write buffer. Not measured.

@@ -31,7 +31,8 @@ bool is_staging_server(const proto::Shard& shard, std::string_view server_name) 
 }
 
 Result<PublicationPlan> plan_publication(const proto::Topology& topology, const proto::ImportJob& job,
-                                         std::string_view server_name, RowStore& store) {
+                                         std::string_view server_name, RowStore& store,
+                                         absl::FunctionRef<bool(const KeyRange&)> is_available) {
   const std::vector<RowTotals> totals = decode_shard_totals(job.shard_totals());
   const auto [first_index, end_index] = find_shard_indexes(topology, get_job_range(job));
   CHECK_EQ(std::ssize(totals), end_index - first_index);
@@ -41,6 +42,13 @@ Result<PublicationPlan> plan_publication(const proto::Topology& topology, const 
   for (int index = first_index; index < end_index; ++index) {
     if (!is_shard_assigned(topology.shards(index), server_name)) continue;
     const KeyRange range = get_shard_range(topology, index);
+    // Every server matches the totals of an empty shard, even after the loss of its disk. An ingestion would complete
+    // the shard without its earlier versions.
+    if (totals[index - first_index].row_count == 0 && job.has_copy_sources() && !is_available(range)) {
+      count_probe("import_shard_cleared");
+      plan.cleared_ranges.push_back(range);
+      continue;
+    }
     const ShardFiles shard_files(*files, job.id(), range);
     const ShardFiles::Group* group = shard_files.find_sealed_group(totals[index - first_index]);
     if (!group && !is_safeguard_enabled("import_totals")) group = &shard_files.merged;

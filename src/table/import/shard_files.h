@@ -1,6 +1,8 @@
 // The staged files of one shard, and their ingestion at a publication.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "protocol/import_jobs.h"
@@ -31,10 +33,13 @@ bool is_staging_server(const proto::Shard& shard, std::string_view server_name);
 struct PublicationPlan {
   Ingestion ingestion;
   std::vector<KeyRange> unstaged_ranges;  // It must copy these from other replicas.
+  // Shards without imported rows, of which it lacks a part. It clears the other parts, and copies the missing ones.
+  std::vector<KeyRange> cleared_ranges;
 };
 
 // `topology` is the one that publishes `job`. After an error, the record must be applied again.
 Result<PublicationPlan> plan_publication(const proto::Topology& topology, const proto::ImportJob& job,
-                                         std::string_view server_name, RowStore& store);
+                                         std::string_view server_name, RowStore& store,
+                                         absl::FunctionRef<bool(const KeyRange&)> is_available);
 
 }  // namespace tillerkv

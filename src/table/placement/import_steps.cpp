@@ -157,6 +157,24 @@ void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topolo
     jobs.erase(std::ranges::find_if(jobs, is_removable));
 }
 
+// Unlike find_report, it accepts the report of an earlier topology, because each step of a job changes the topology.
+bool is_range_served(const ClusterView& view, const std::string& name, const KeyRange& range) {
+  const auto& status = view.get_server(name).status;
+  if (!status || !view.can_serve_reads(name)) return false;
+  const auto report = std::partition_point(status->shards().begin(), status->shards().end(),
+                                           [&](const proto::ShardReport& entry) { return entry.end() < range.end; });
+  return report != status->shards().end() && report->begin() <= range.begin && report->readable_from() != 0;
+}
+
+bool has_copy_sources(const ClusterView& view, const KeyRange& job_range) {
+  for (auto [index, end_index] = find_shard_indexes(*view.topology, job_range); index < end_index; ++index) {
+    const KeyRange range = get_shard_range(*view.topology, index);
+    const auto is_source = [&](const std::string& name) { return is_range_served(view, name, range); };
+    if (std::ranges::count_if(view.topology->shards(index).replicas(), is_source) < 2) return false;
+  }
+  return true;
+}
+
 Result<void> publish_job(const ClusterView& view, const Request& request, proto::ImportJob& job,
                          proto::Topology& next) {
   RETURN_IF_ERROR(check_restore_state(next, get_job_range(job)));
@@ -176,6 +194,7 @@ Result<void> publish_job(const ClusterView& view, const Request& request, proto:
   }
   count_probe("import_published");
   job.set_shard_totals(request.shard_totals());
+  job.set_has_copy_sources(get_cluster_version(next) >= kClusterVersion4 && has_copy_sources(view, get_job_range(job)));
   end_job(proto::ImportJob::PUBLISHED, job, next);
   return {};
 }

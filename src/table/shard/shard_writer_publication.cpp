@@ -8,8 +8,11 @@ namespace tillerkv {
 // The record's own entry, which clears the range, is not applied. Its topology takes no shard from this server.
 Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr topology) {
   const Version version = record.get_header().last_version;
+  const auto is_available = [this](const KeyRange& range) {
+    return view_.layout.available.find_range(range.begin, range.end).has_value();
+  };
   const Result<PublicationPlan> planned =
-      plan_publication(*topology, *record.find_publication(), server_name_, *view_.store);
+      plan_publication(*topology, *record.find_publication(), server_name_, *view_.store, is_available);
   RETURN_IF_ERROR(planned);
   const PublicationPlan& plan = *planned;
   std::string mutations;
@@ -20,10 +23,14 @@ Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr
       append_mutation(mutations, {MutationType::clear_range, part.begin, part.end});
     }
   }
+  for (const KeyRange& range : plan.cleared_ranges) {
+    for (const AvailableRanges::Entry& part : view_.layout.available.list_parts(range)) {
+      append_mutation(mutations, {MutationType::clear_range, part.begin, part.end});
+    }
+  }
   // The files complete a shard that was lost, or was being copied.
   std::vector<KeyRange> completed_ranges = plan.ingestion.ranges;
-  std::erase_if(completed_ranges,
-                [&](const KeyRange& range) { return view_.layout.available.find_range(range.begin, range.end); });
+  std::erase_if(completed_ranges, is_available);
   for (const KeyRange& range : completed_ranges) discard_range(range, version);
   for (const KeyRange& range : completed_ranges) {
     view_.layout.distrusted.remove_range(range);

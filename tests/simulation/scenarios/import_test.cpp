@@ -342,38 +342,75 @@ TEST_F(ImportTest, AbsentReplicaCopiesPublishedRowsBeforeItServesThem) {
   EXPECT_GE(snapshot.get_version(), version);
 }
 
-// Each empty replica replays both publications without their files.
-TEST_F(ImportTest, SnapshotBetweenTwoImportsSurvivesReplacedDisks) {
-  ClusterOptions options = get_default_options();
-  options.table_count = 3;
-  options.table.log.retention_bytes = std::size_t{1} << 30;
-  start_cluster(options, /*has_workload=*/false);
-  database_ = connect_client(get_follower());
-  const auto import_row = [&](std::string job_name) {
-    const Transaction transaction = database_->begin();
-    require_value(transaction.clear_range("p/", "p0"));
-    require_value(wait_for(transaction.commit()));
-    const ImportPlan plan{.job_name = std::move(job_name), .range = get_prefix_range("p/"), .part_count = 1};
+// The parameter is whether the second import has a row. Each empty replica replays both publications without files.
+class RepeatedImportTest : public ImportTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table.log.retention_bytes = std::size_t{1} << 30;
+    start_cluster(options, /*has_workload=*/false);
+    database_ = connect_client(get_follower());
+    begin_import("first", /*replaces_rows=*/false);
+    finish_import(/*has_row=*/true);
+  }
+
+  void begin_import(std::string job_name, bool replaces_rows) {
+    if (!replaces_rows) {
+      const Transaction transaction = database_->begin();
+      require_value(transaction.clear_range("p/", "p0"));
+      require_value(wait_for(transaction.commit()));
+    }
+    const ImportPlan plan{
+        .job_name = std::move(job_name), .range = get_prefix_range("p/"), .replaces_rows = replaces_rows};
     require_value(wait_for(importers_.emplace_front(*database_, plan, 20s).begin_part()));
-    require_value(wait_for(stage_part(0)));
+  }
+
+  void finish_import(bool has_row) {
+    if (has_row) {
+      require_value(wait_for(stage_part(0)));
+    } else {
+      require_value(wait_for(importers_.front().finish_part({})));
+    }
     require_value(publish_job());
-  };
-  import_row("first");
+  }
+
+  void expect_second_import() {
+    EXPECT_EQ(get_value(*database_, format_key(0)), GetParam() ? std::optional<std::string>("imported") : std::nullopt);
+  }
+};
+
+TEST_P(RepeatedImportTest, SnapshotBetweenTwoImportsSurvivesReplacedDisks) {
   const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
-  import_row("second");
+  begin_import("second", /*replaces_rows=*/!GetParam());
+  finish_import(GetParam());
 
   for (Machine& table : get_cluster().get_tables()) {
     run_for(10s);
     ASSERT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
-    get_cluster().kill_process(table);
     get_cluster().replace_disk(table, {});
     get_cluster().start_process(table);
   }
   run_for(10s);
 
-  EXPECT_EQ(get_value(*database_, format_key(0)), "imported");
-  EXPECT_TRUE(is_success(wait_for(snapshot.get(format_key(0)))));
+  expect_second_import();
+  EXPECT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
 }
+
+TEST_P(RepeatedImportTest, SecondImportCompletesShardThatNoReplicaHolds) {
+  run_for(10s);
+  begin_import("second", /*replaces_rows=*/true);
+  // The log remains, and the rows of the first import are not in it.
+  for (Machine& table : get_cluster().get_tables()) get_cluster().kill_process(table);
+  for (Machine& table : get_cluster().get_tables()) {
+    table.rows = {};
+    get_cluster().start_process(table);
+  }
+  run_for(10s);
+  finish_import(GetParam());
+  expect_second_import();
+}
+
+INSTANTIATE_TEST_SUITE_P(HasRow, RepeatedImportTest, testing::Bool());
 
 TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
   begin_parts(3, 1);
