@@ -37,7 +37,9 @@ The CPU time in flushes and compactions was not measured. The first scan that me
 **Limits.** A replica whose keys are not recoverable serves no scan in the range of its damaged block, so the others must hold those rows.
 A table of an earlier release has no parity until it is compacted, and the parity does not cover distant blocks of one table
 (`DamageScannerTest.ExpectedFailureScansRowsBetweenDamagedBlocksBeyondKeyParity`). For such tables no safe fix exists: the disks are the same whether or not one more row was in all
-three damaged blocks. A version that needs the history is not served this way either, so a backup that began before the last flush must be repeated.
+three damaged blocks. Distant blocks of a table with a parity differ: its checksum would detect a wrong guess, but cannot supply the keys. Where two gaps share offsets modulo the size of the parity,
+only their XOR remains. A decoder for the gaps that share none, or a stronger code, was not built. Either only moves the limit, since no code recovers more bytes of keys than it has.
+A version that needs the history is not served this way either, so a backup that began before the last flush must be repeated.
 
 **Found in the review** by a model acting as tester, on real processes (model-labelled). It saw no wrong row.
 
