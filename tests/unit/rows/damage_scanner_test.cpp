@@ -108,6 +108,36 @@ class DamageScannerTest : public RowStoreTest, public testing::WithParamInterfac
     }
   }
 
+  // One table sets a row to 1 and `suffix`, and the next adds 1. Each replica has a damaged block with one of the two.
+  // Returns nullopt if no replica can read the row.
+  std::optional<std::string> read_added_row_from_damaged_replicas(const std::string& suffix) {
+    const std::string key = format_key(kDamagedIndex) + "+";
+    proto::ReadRequest request;
+    append_string(*request.mutable_keys(), key);
+    std::optional<std::string> value;
+    for (int replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
+      options_.directory = fmt::format("{}/{}", directory_, replica_index);
+      version_ = 0;
+      for (int table_index = 0; table_index < 2; ++table_index) {
+        // A new store has not cached the base value.
+        reopen_store();
+        if (table_index == 0) write_mutation(MutationType::set, key, encode_number(1) + suffix);
+        if (table_index == 1) write_mutation(MutationType::add, key, encode_number(1));
+        for (int index = table_index; index < kKeyCount; index += 2) {
+          write_mutation(MutationType::set, format_key(index), format_value(index));
+        }
+        require_success(store_->flush_writes());
+      }
+      EXPECT_EQ(read_value(*store_, key, version_), encode_number(2) + suffix);
+      store_.reset();
+      damage_row(kDamagedIndex + replica_index % 2, 1);
+      reopen_store();
+      proto::ReadReply reply;
+      if (store_->read_rows(request, version_, reply)) value = read_value(*store_, key, version_);
+    }
+    return value;
+  }
+
   static constexpr int kDamagedIndex = 900;
 
   Version version_ = 0;
@@ -183,31 +213,14 @@ TEST_F(DamageScannerTest, ExpectedFailureScansRowsBetweenDamagedBlocksBeyondKeyP
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
 }
 
-// Known issue: a flushed `add` is a delta, so a read needs its block and that of the base value on one replica.
+TEST_F(DamageScannerTest, ReadsCounterWithDamagedBaseOrSumOnEachReplica) {
+  EXPECT_EQ(read_added_row_from_damaged_replicas(/*suffix=*/""), encode_number(2));
+}
+
+// Known issue: a flushed `add` to a longer value is a delta, so a read needs its block and that of the base value on
+// one replica.
 TEST_F(DamageScannerTest, ExpectedFailureReadsRowWithDamagedBaseOrDeltaOnEachReplica) {
-  const std::string key = format_key(kDamagedIndex) + "+";
-  proto::ReadRequest request;
-  append_string(*request.mutable_keys(), key);
-  bool has_read_succeeded = false;
-  for (int replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
-    options_.directory = fmt::format("{}/{}", directory_, replica_index);
-    version_ = 0;
-    for (int table_index = 0; table_index < 2; ++table_index) {
-      // A new store has not cached the base value.
-      reopen_store();
-      write_mutation(table_index == 0 ? MutationType::set : MutationType::add, key, encode_number(1));
-      for (int index = table_index; index < kKeyCount; index += 2) {
-        write_mutation(MutationType::set, format_key(index), format_value(index));
-      }
-      require_success(store_->flush_writes());
-    }
-    proto::ReadReply reply;
-    ASSERT_EQ(read_value(*store_, key, version_), encode_number(2));
-    store_.reset();
-    ASSERT_NO_FATAL_FAILURE(damage_row(kDamagedIndex + replica_index % 2, 1));
-    reopen_store();
-    has_read_succeeded |= store_->read_rows(request, version_, reply).has_value();
-  }
+  const bool has_read_succeeded = read_added_row_from_damaged_replicas("suffix").has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_read_succeeded), "has_read_succeeded");
 }
 

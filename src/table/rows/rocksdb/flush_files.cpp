@@ -265,7 +265,8 @@ Result<StateRecord> read_state_record(rocksdb::DB& database) {
 
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,
-                                      std::string_view state_record, bool starts_generation) {
+                                      std::string_view state_record, bool starts_generation,
+                                      const BaseReader& read_base) {
   rocksdb::Options options = make_ingested_options(rows_options);
   if (starts_generation) options.table_properties_collector_factories.push_back(std::make_shared<GenerationMarker>());
   TableWriter writer(options, path);
@@ -281,8 +282,10 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
   };
   visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
     const bool is_deleted = delete_keys_below(node.get_key());
-    if (const RowVersion row = node.get_newest()->get_row(); row.value || row.delta) {
+    if (RowVersion row = node.get_newest()->get_row(); row.value || row.delta) {
       tombstones.count_row();
+      const std::optional<std::string> base = read_base && row.needs_base() ? read_base(node.get_key()) : std::nullopt;
+      if (base) row.value = *base;
       encode_row(row, encoded_row);
       row.value ? writer.put_value(node.get_key(), encoded_row) : writer.merge_value(node.get_key(), encoded_row);
     } else if (is_deleted || deletions.keeps_all_tombstones || !tombstones.can_drop_tombstone(node.get_key())) {

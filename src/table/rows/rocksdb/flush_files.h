@@ -55,10 +55,14 @@ Result<StateRecord> decode_state_record(std::string_view bytes, const std::files
 // Returns the default record for a new database.
 Result<StateRecord> read_state_record(rocksdb::DB& database);
 
+// Returns the value that a delta of `key` applies to, or nullopt if the rows file should hold the delta.
+using BaseReader = std::function<std::optional<std::string>(std::string_view key)>;
+
 // Writes and syncs the newest version of each key, for RocksDB to ingest above `older_rows`. Returns the file's size.
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,
-                                      std::string_view state_record, bool starts_generation);
+                                      std::string_view state_record, bool starts_generation,
+                                      const BaseReader& read_base = nullptr);
 
 // Writes and syncs the rows file of an empty buffer. Returns the file's size.
 Result<std::uint64_t> write_state_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,

@@ -29,6 +29,8 @@ constexpr std::uint64_t kIndexCacheDivisor = 256;
 constexpr std::uint64_t kMaxIndexCacheBytes = std::uint64_t{3} << 30;
 constexpr std::size_t kMetadataCacheBytes = std::size_t{1} << 20;
 constexpr Duration kOldReadTimeout = 100ms;
+// For all base values of one flush. Uncached rows, large values or a failing disk would otherwise stall the writes.
+constexpr Duration kMaxBaseReadDuration = 1s;
 // The search for a split key takes at most this many steps, and reads a row in each one after the first few.
 constexpr int kMaxSplitStepCount = 256;
 constexpr int kEstimatedSplitStepCount = 24;
@@ -271,8 +273,10 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
 
   const std::string record = encode_state_record(
       {state.generation, state.version, deleted_bytes, state.metadata, state.ingestion_count, state.ingested_version});
+  // The base of a delta may be an ingested row, which the snapshot lacks.
+  const BaseReader read_base = ingestions.empty() ? create_base_reader(state) : nullptr;
   const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, deletions, *state.newest_rows, record,
-                                          /*starts_generation=*/!buffer.is_empty());
+                                          /*starts_generation=*/!buffer.is_empty(), read_base);
   const auto versions_bytes = versions_task.get();
   RETURN_IF_ERROR(rows_bytes);
   RETURN_IF_ERROR(versions_bytes);
@@ -297,6 +301,25 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   take_snapshot(state);
   tail_writer_.update_copies(*database_);
   return {};
+}
+
+BaseReader RowDatabase::create_base_reader(const FlushedState& state) {
+  return [this, view = ReadView{.flushed = std::make_shared<FlushedState>(state)},
+          duration = Duration::zero()](std::string_view key) mutable -> std::optional<std::string> {
+    if (duration >= kMaxBaseReadDuration) return std::nullopt;
+    const Instant start_time = std::chrono::steady_clock::now();
+    RowSegment segment;
+    std::string values;
+    // The cache may already include the deltas of this flush.
+    const Result<void> result =
+        append_value(view, HashedKey(key), kNewestVersion, segment, values, /*uses_cache=*/false);
+    duration += std::chrono::steady_clock::now() - start_time;
+    if (!result) return std::nullopt;
+    ByteReader reader(values);
+    const std::string_view base = read_optional_value(reader).value_or("");
+    // A longer value would need more disk space than its delta.
+    return base.size() <= sizeof(Delta::sum) ? std::optional<std::string>(base) : std::nullopt;
+  };
 }
 
 Result<void> RowDatabase::ingest_flush(const fs::path& rows_path, const Ingestions& ingestions) {

@@ -85,6 +85,8 @@ class RowDatabase {
   // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
   Result<void> store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
                             bool keeps_history, const Ingestions& ingestions, RowHistory::Files& new_files);
+  // Reads the counters of `state`, so that a flush can store their sums, and a later read needs only one block.
+  BaseReader create_base_reader(const FlushedState& state);
   // The commit point of a flush.
   Result<void> ingest_flush(const std::filesystem::path& rows_path, const Ingestions& ingestions);
   RangeDeletions plan_deletions(const FlushedState& state, const WriteBuffer& buffer,
