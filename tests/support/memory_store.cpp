@@ -164,6 +164,7 @@ class MemoryLease : public Lease, public Administration, private FencedLog {
       if (hooks_.reports_fencing) fail_lease();
       return;
     }
+    if (!hooks_.has_log_space) return holder_->handle_confirmation(round_);
     for (const LogRecordPtr& record : std::exchange(pending_records_, {})) commit_record(database_, record);
     database_.restore_state = get_restore_state();
     commit_point_ = database_.get_commit_point();

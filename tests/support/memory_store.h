@@ -46,6 +46,8 @@ struct MemoryDatabase {
 struct MemoryStoreHooks {
   // False: a fenced holder gets no handle_lease_end, as if it were cut off.
   bool reports_fencing = true;
+  // False: appends stay pending, but the lease is still confirmed.
+  bool has_log_space = true;
   // The points at which the next reads without a version are served. Further ones see the newest rows.
   std::deque<CommitPoint> read_points;
   std::size_t read_count = 0;

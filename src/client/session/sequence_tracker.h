@@ -27,6 +27,8 @@ class SequenceTracker {
   // Call once for each assigned sequence. `is_delivered` is false if the caller was told that the outcome is unknown.
   // `is_recorded`: the leader stored its outcome while the session was the newest.
   void finish_sequence(std::uint64_t sequence, bool is_delivered, bool is_recorded);
+  // True if assign_sequence would fail.
+  bool is_exhausted() const;
   bool has_pending_sequences() const { return oldest_pending_ != next_sequence_; }
   // False for a sequence of this or a later session that the caller cannot have learned from an unknown outcome.
   bool may_be_unknown(std::uint64_t sequence) const;
@@ -42,8 +44,6 @@ class SequenceTracker {
     std::uint64_t first;
     std::uint64_t last;
   };
-
-  bool is_exhausted() const;
 
   std::uint64_t next_sequence_;
   // Every sequence in [delivered_first_, oldest_pending_) has been delivered.

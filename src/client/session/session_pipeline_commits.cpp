@@ -100,6 +100,11 @@ bool SessionPipeline::defer_to_hot_key_queue(const CallPointer& call) {
 }
 
 void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, bool has_mutations) {
+  // C9. On full disks, refused commits can use up the sequences. The call keeps its position, and starts again.
+  if (!has_mutations && entry_->sequences.is_exhausted()) {
+    call->needs_validation = call->needs_empty_pipeline = true;
+    return;
+  }
   proto::Message message;
   proto::CommitRequest& request = *message.mutable_commit_request();
   if (Result<void> assigned = core_.get_sessions().assign_sequence(entry_, request); !assigned) {

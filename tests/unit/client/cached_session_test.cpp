@@ -1,4 +1,5 @@
 // The calls of a cached session, with scripted replies.
+#include "client/session/session_state.h"
 #include "protocol/operations.h"
 #include "tests/unit/client/client_fixture.h"
 
@@ -116,6 +117,22 @@ TEST_F(CachedSessionTest, FullDiskLetsReadsContinueUntilFence) {
   first.script.emplace_back(proto::CommitReply());  // Confirms the version of the second attempt.
   first.add_error(ErrorCode::session_fenced, /*was_forwarded=*/true);
   EXPECT_THAT(wait_for(session.run(read_key)), HasError(ErrorCode::session_fenced, false));
+}
+
+TEST_F(CachedSessionTest, ReadsContinueAfterRefusalsHaveExhaustedSequences) {
+  client::SequenceTracker& sequences = client::SessionState::get_state(session)->entry->sequences;
+  for (proto::CommitRequest request; sequences.assign_sequence(request);) {
+    sequences.finish_sequence(request.sequence(), /*is_delivered=*/true, /*is_recorded=*/false);
+  }
+  first.rows = {{"actor/key", "value"}};
+  const auto read_key = [](Transaction& transaction) { return transaction.get("actor/key"); };
+  EXPECT_EQ(wait_for(session.run(read_key)).value_or("error"), "value");
+  const Transaction transaction = session.begin({.allow_stale = true});
+  ASSERT_TRUE(wait_for(transaction.get("actor/key")));
+  EXPECT_TRUE(wait_for(transaction.commit()));
+  EXPECT_EQ(first.commits.back().generation(), session.get_generation());
+  EXPECT_NE(first.commits.back().reads(), "");
+  EXPECT_THAT(wait_for(run_write("refused")), HasError(ErrorCode::unavailable, true));
 }
 
 TEST_F(CachedSessionTest, RepeatedReadOnlyCommitYieldsVersionThatValidatedItsReads) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 #include <random>
 
@@ -64,6 +66,19 @@ TEST_F(CommitPipelineTest, NewestVersionIsValidAfterRollbackWithoutWrites) {
   validation.set_snapshot_version(database.get_commit_point().version);
   append_read_range(*validation.mutable_reads(), {"count", ""});
   EXPECT_EQ(execute_request(leader, validation), "success");
+}
+
+TEST_F(CommitPipelineTest, ExpectedFailureValidatesSessionWhileLogIsFull) {
+  ASSERT_EQ(execute_request(leader, make_request(Request::OPEN_SESSION, 0)), "success");
+  const Request session_validation = make_request(Request::VALIDATE, 0, /*generation=*/1);
+  ASSERT_EQ(execute_request(leader, session_validation), "success");
+  leader.hooks.has_log_space = false;
+  for (std::uint64_t sequence = 1; sequence <= options.max_batches_in_flight; ++sequence) {
+    ASSERT_EQ(execute_request(leader, make_request(Request::COMMIT, sequence, /*generation=*/1)), "no reply");
+  }
+  EXPECT_EQ(execute_request(leader, make_request(Request::VALIDATE, 0)), "success");
+  const std::string_view reply_name = execute_request(leader, session_validation);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_name, "success"), "reply_name");
 }
 
 class RollbackTest : public LeaderFixture {
