@@ -13,4 +13,5 @@ whether two replicas served each shard of the job. Otherwise, as in a refill, th
 
 **Cost.** A new field of the import job, from cluster version 4 on. The rebuild copies the replaced rows while their versions are retained.
 
-**Limit.** A publication before the upgrade, or while a shard has fewer than two working replicas, lacks that record. `status` and `wait` then report the snapshot before its last replica is replaced.
+**Still open** (`RepeatedImportBeforeUpgradeTest.ExpectedFailureSnapshotSurvivesEmptyImportWithoutCopySources`). A publication before the upgrade, or while a shard has fewer than two working replicas, lacks that record.
+Ignoring the record was tried: a shard that no replica held then stayed unreadable after its import, which is worse. `status` and `wait` then report the snapshot before its last replica is replaced.

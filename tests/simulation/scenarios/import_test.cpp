@@ -347,6 +347,7 @@ class RepeatedImportTest : public ImportTest, public testing::WithParamInterface
  protected:
   void SetUp() override {
     ClusterOptions options = get_default_options();
+    options.cluster_version = cluster_version_;
     options.table.log.retention_bytes = std::size_t{1} << 30;
     start_cluster(options, /*has_workload=*/false);
     database_ = connect_client(get_follower());
@@ -377,23 +378,28 @@ class RepeatedImportTest : public ImportTest, public testing::WithParamInterface
   void expect_second_import() {
     EXPECT_EQ(get_value(*database_, format_key(0)), GetParam() ? std::optional<std::string>("imported") : std::nullopt);
   }
+
+  // The snapshot precedes the second import.
+  Result<std::optional<std::string>> read_snapshot_after_replacing_disks() {
+    const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+    begin_import("second", /*replaces_rows=*/!GetParam());
+    finish_import(GetParam());
+    for (Machine& table : get_cluster().get_tables()) {
+      run_for(10s);
+      EXPECT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
+      get_cluster().replace_disk(table, {});
+      get_cluster().start_process(table);
+    }
+    run_for(10s);
+    expect_second_import();
+    return wait_for(snapshot.get(format_key(0)));
+  }
+
+  ClusterVersion cluster_version_ = kClusterVersion4;
 };
 
 TEST_P(RepeatedImportTest, SnapshotBetweenTwoImportsSurvivesReplacedDisks) {
-  const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
-  begin_import("second", /*replaces_rows=*/!GetParam());
-  finish_import(GetParam());
-
-  for (Machine& table : get_cluster().get_tables()) {
-    run_for(10s);
-    ASSERT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
-    get_cluster().replace_disk(table, {});
-    get_cluster().start_process(table);
-  }
-  run_for(10s);
-
-  expect_second_import();
-  EXPECT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
+  EXPECT_EQ(require_value(read_snapshot_after_replacing_disks()), "imported");
 }
 
 TEST_P(RepeatedImportTest, SecondImportCompletesShardThatNoReplicaHolds) {
@@ -411,6 +417,19 @@ TEST_P(RepeatedImportTest, SecondImportCompletesShardThatNoReplicaHolds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(HasRow, RepeatedImportTest, testing::Bool());
+
+class RepeatedImportBeforeUpgradeTest : public RepeatedImportTest {
+ protected:
+  RepeatedImportBeforeUpgradeTest() { cluster_version_ = kMinClusterVersion; }
+};
+
+// Known issue: the publication lacks has_copy_sources, so it completes the empty shard without its earlier versions.
+TEST_P(RepeatedImportBeforeUpgradeTest, ExpectedFailureSnapshotSurvivesEmptyImportWithoutCopySources) {
+  const auto value = read_snapshot_after_replacing_disks();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(value)), "transaction_too_old");
+}
+
+INSTANTIATE_TEST_SUITE_P(HasRow, RepeatedImportBeforeUpgradeTest, testing::Values(false));
 
 TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
   begin_parts(3, 1);
