@@ -2,6 +2,7 @@
 #include "garbage_collector.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "operation.h"
 
@@ -81,6 +82,8 @@ struct PromotionRecorder {
   // For gc.callbacks. Python code would run the pending signal handlers, and the collector discards their exceptions.
   void record_promoted_work(std::string_view phase, const py::dict& info) {
     if (phase != "start" || info["generation"].cast<int>() == 0 || open_scopes.empty()) return;
+    // An audit hook is Python code, and so can still raise. This position then stays.
+    const std::uint64_t previous_position = std::exchange(unrecorded_position, allocate_position());
     const py::set unowned;
     for (const py::handle work : list_instances(list_work_types(), 1)) {
       const auto add_reference = [&](const py::object& references) {
@@ -101,6 +104,7 @@ struct PromotionRecorder {
     }
     if (!unowned.empty()) entries.append(py::make_tuple(allocate_position(), unowned));
     unowned_work = std::move(entries);
+    unrecorded_position = previous_position;
   }
   std::uint64_t allocate_position() { return position_count++; }
 
@@ -109,6 +113,7 @@ struct PromotionRecorder {
   py::object reference_type;
   py::list unowned_work{};
   std::uint64_t position_count = 0;
+  std::uint64_t unrecorded_position = 0;
 };
 
 }  // namespace
@@ -120,6 +125,7 @@ void define_collector_functions(py::module_& module) {
   py::class_<PromotionRecorder>(module, "PromotionRecorder")
       .def(py::init<py::set, py::object, py::object>())
       .def_readonly("unowned_work", &PromotionRecorder::unowned_work)
+      .def_readonly("unrecorded_position", &PromotionRecorder::unrecorded_position)
       .def("allocate_position", &PromotionRecorder::allocate_position)
       .def("record_promoted_work", &PromotionRecorder::record_promoted_work);
 }

@@ -11,3 +11,7 @@ Found by a model acting as developer (model-labelled), from a warning of pytest 
 - **Test.** `test_signal_during_a_collection_is_raised_and_hides_no_work`. `test_interruption_at_each_call_inside_submit_blocks_no_later_call`, which printed the warning,
   could have ended its loop early and failed. It now also disables the collector, because of finalizers.
 - **Cost.** About 80 more lines of C++, in place of 25 of Python. Time was not measured.
+- **With an audit hook.** A second model found that `gc.get_objects` and `gc.get_referents` call such a hook, which is Python code. With one, and an open asyncio transaction, 12 and 14 of 100 signals were still lost.
+  After a failed callback, the transactions that were open now search all generations at their commit, so no work is hidden (`test_signal_in_an_audit_hook_hides_no_work`).
+- **Open.** That signal is still lost (`test_signal_in_an_audit_hook_is_raised`, expected to fail). Python 3.11 cannot list a generation without the hook. Raising the exception later, through `Py_AddPendingCall`, was not built:
+  the callback cannot tell a signal handler's exception from the hook's own, which would then appear in unrelated code.

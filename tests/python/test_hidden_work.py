@@ -129,10 +129,9 @@ def test_cancelled_group_does_not_retain_returned_runs(db, shared_cluster):
     assert record_counts[2] <= record_counts[0]
 
 
-@pytest.mark.parametrize("prepare_signal", ["send_signal", "create_garbage"], ids=["before", "during"])
-def test_signal_during_a_collection_is_raised_and_hides_no_work(db, shared_cluster, prepare_signal):
+def commit_after_interrupted_collection(cluster, prepare_signal, has_audit_hook=False):
     script = f"""
-import _thread, asyncio, functools, gc, operator, signal, tillerkv.aio
+import _thread, asyncio, functools, gc, operator, signal, sys, tillerkv.aio
 
 # These are C functions, so the signal handler runs only in the next Python code.
 send_signal = functools.partial(_thread.interrupt_main, signal.SIGUSR1)
@@ -146,7 +145,7 @@ def create_garbage():
     cycle.cycle = cycle
 
 async def transfer_gold():
-    async with tillerkv.aio.connect("{shared_cluster.addresses}") as db:
+    async with tillerkv.aio.connect("{cluster.addresses}") as db:
         gc.collect()
         (tx := db.begin()).add(b"debit", -1)
         asyncio.get_running_loop().call_later(3600, tx.add, b"credit", 1)
@@ -156,10 +155,28 @@ async def transfer_gold():
             print("interrupted")
         await tx.commit()
 
+if {has_audit_hook}:
+    sys.addaudithook(lambda event, arguments: None)
 gc.disable()
 signal.signal(signal.SIGUSR1, signal.default_int_handler)
 asyncio.run(transfer_gold())
 """
-    result = run_script(script)
+    return run_script(script)
+
+
+@pytest.mark.parametrize("prepare_signal", ["send_signal", "create_garbage"], ids=["before", "during"])
+def test_signal_during_a_collection_is_raised_and_hides_no_work(db, shared_cluster, prepare_signal):
+    result = commit_after_interrupted_collection(shared_cluster, prepare_signal)
     assert (result.stdout, db.snapshot().get(b"debit")) == ("interrupted\n", None), result.stderr
     assert "held the transaction" in result.stderr
+
+
+def test_signal_in_an_audit_hook_hides_no_work(db, shared_cluster):
+    result = commit_after_interrupted_collection(shared_cluster, "send_signal", has_audit_hook=True)
+    assert db.snapshot().get(b"debit") is None and "held the transaction" in result.stderr, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gc.get_objects calls the hook inside the collection")
+def test_signal_in_an_audit_hook_is_raised(shared_cluster):
+    result = commit_after_interrupted_collection(shared_cluster, "send_signal", has_audit_hook=True)
+    assert result.stdout == "interrupted\n"

@@ -25,6 +25,9 @@ class PromotionRecorder:
     def unowned_work(self) -> list[tuple[int, set[weakref.ref[Any]]]]:
         """Work without a context is under construction, or awaits its first callback, and so may belong to any scope
         that was open at its promotion. Each entry has the position of one collection."""
+    @property
+    def unrecorded_position(self) -> int:
+        """That of the last collection whose callback failed, or 0. Its work is only in the oldest generation."""
     def allocate_position(self) -> int:
         """Orders the creations of scopes and the collections."""
     def record_promoted_work(self, phase: str, info: dict[str, int], /) -> None: ...

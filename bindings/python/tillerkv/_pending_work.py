@@ -183,6 +183,8 @@ class WorkScope:
         all_work = _list_young_work()
         if len(all_work) > _MAX_YOUNG_WORK_COUNT and gc.isenabled():
             gc.collect(1)  # Assigns this work to its scopes, so that no later commit visits it again.
+        if marker.position < _promotions.unrecorded_position:
+            all_work = _native.list_instances(_native.list_work_types(), 2)
         entries = _promotions.unowned_work
         later_entries = entries[bisect.bisect(entries, marker.position, key=operator.itemgetter(0)) :]
         for references in marker.promoted_work, *map(operator.itemgetter(1), later_entries):
