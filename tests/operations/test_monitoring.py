@@ -168,13 +168,16 @@ def test_status_and_metrics_explain_throttling(start_cluster, client_id):
         assert get_metrics(table)["tillerkv_shard_store_error"] == 1
         wait_until(lambda: cluster.get_status()["tolerated_failures"]["log_replicas"] == 1, "the log's verification")
 
-    def write_and_find_reason():
+    def write_and_check_throttling():
+        """A slow sync of the log gives another reason for a moment, and an election ends the throttling."""
         transaction = db.begin()
         for index in range(4):
             transaction.set(b"%d" % index, bytes(1 << 20))
         with contextlib.suppress(tillerkv.UnknownOutcomeError, tillerkv.NoLeaderError, tillerkv.OverloadedError):
             transaction.commit(client_id, next(sequences), timeout=1)
-        return next((text for text in cluster.get_status()["problems"] if "throttled" in text), None)
+        pattern = r"commits are throttled: table server table-\d is more than \d+ bytes behind.*rows"
+        has_reason = any(re.match(pattern, text) for text in cluster.get_status()["problems"])
+        return has_reason and any(get_metrics(node)["tillerkv_node_throttled"] for node in cluster.nodes)
 
     with tillerkv.connect(cluster.addresses) as db:
         # Without a cached row for this client, the leader would append nothing, and report that it cannot read rows.
@@ -185,9 +188,7 @@ def test_status_and_metrics_explain_throttling(start_cluster, client_id):
         first_transaction.commit(client_id, next(sequences))
         for table, path in zip(cluster.tables, row_paths):
             break_row_store(table, path)
-        reason = wait_until(write_and_find_reason, "throttling")
-        assert re.match(r"commits are throttled: table server table-\d is more than \d+ bytes behind.*rows", reason)
-        wait_until(lambda: any(get_metrics(node)["tillerkv_node_throttled"] for node in cluster.nodes), "the metric")
+        wait_until(write_and_check_throttling, "the reason and the metric of the throttling")
         assert cluster.get_status()["tolerated_failures"]["shard_replicas"] == -1
         for path in row_paths:
             path.unlink()

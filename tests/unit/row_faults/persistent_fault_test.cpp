@@ -537,7 +537,9 @@ TEST_F(PersistentFaultTest, FlushesResumeDuringCompactionOfDeletion) {
 TEST_F(PersistentFaultTest, FullDiskFlushesOnlyDeletionsIntoTheReserve) {
   write_large_rows(1, 100);
   require_success(store_->flush_writes());
-  ASSERT_TRUE(wait_until([&] { return fs::exists(options_.directory + "/reserve/1"); }));
+  // A reserve that grew with the buffer shrinks to four files after the flush. That removal must not end the fault.
+  ASSERT_TRUE(wait_until(
+      [&] { return fs::exists(options_.directory + "/reserve/1") && !fs::exists(options_.directory + "/reserve/4"); }));
   const ScopedFileFaults faults(options_.directory, [is_full = true](const FileCall& call) mutable {
     if (call.function == "remove" && call.path.contains("/reserve/")) is_full = false;
     return is_full && call.function == "write" ? ENOSPC : 0;
