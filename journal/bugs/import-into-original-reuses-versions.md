@@ -8,5 +8,5 @@ Found by a model acting as tester (model-labelled), in 3 of 3 runs. 0.3.0 has it
   The leader therefore records the skipped interval in the topology, and nodes refuse reads and feeds inside it. A new leader completes an advance whose record it finds.
 - **Tests.** `test_import_into_original_reuses_no_version_of_restored_cluster`, `test_original_refuses_versions_of_restored_cluster` and `RestoreTest.SuccessorSkipsVersionsThatItsPredecessorHasRecorded`.
 - **Cost.** A field of the topology, from cluster version 4 on, and a search of it for each read, whose time was not measured. Two clusters that import each other's rows in turn reach 2^52 after about 680 imports, and then need the admin role.
-- **Limits.** Before `tillerkv upgrade`, versions are skipped but not refused. The topology keeps the last 16 intervals. The skip ends at the limit of the command's role, 2^52 or 2^62.
+- **Limits.** Before `tillerkv upgrade`, versions are skipped but not refused. A node refuses them once it has received that topology, which keeps the last 16 intervals. The skip ends at the limit of the command's role, 2^52 or 2^62.
   As after a restore, the source reaches the skipped-to versions after at least 2^42 commits.

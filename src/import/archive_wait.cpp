@@ -12,7 +12,8 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kProgressInterval = 5s;
 
-Result<void> poll_archives(const client::RawClient& client, Version version, const TransferOptions& options) {
+Result<void> poll_archives(const client::RawClient& client, const KeyRange& range, Version version,
+                           const TransferOptions& options) {
   // Of the writers that have run since `version` and not copied it, the last times at which they were working.
   std::map<std::uint64_t, Instant> working_times;
   std::set<std::uint64_t> copying_ids;  // These writers have begun the copy, so they are awaited even if they stop.
@@ -21,6 +22,10 @@ Result<void> poll_archives(const client::RawClient& client, Version version, con
   for (Instant progress_time = std::chrono::steady_clock::now() + 1s;; std::this_thread::sleep_for(kPollInterval)) {
     const Result<proto::ImportReply> reply = query_imports(client).wait();
     RETURN_IF_ERROR(reply);
+    // A writer records a lost range in place of its rows, and then reports the version as archived.
+    if (!reply->archive_reports().empty() && overlaps_lost_range(*reply, range)) {
+      return make_error(ErrorCode::range_lost, "keys of {} have been lost since", quote_range(range));
+    }
     const Instant now = std::chrono::steady_clock::now();
     std::map<std::uint64_t, std::string> states;  // Of the awaited writers.
     for (const std::uint64_t id : copying_ids) states[id] = "has stopped during the copy";
@@ -78,9 +83,15 @@ Result<void> send_archive_report(const client::RawClient& client, proto::Archive
   return {};
 }
 
-Result<void> wait_for_archives(const Database& database, Version version, const TransferOptions& options) {
-  const Result<void> result = poll_archives({database, options.request_timeout}, version, options);
+Result<void> wait_for_archives(const Database& database, const KeyRange& range, Version version,
+                               const TransferOptions& options) {
+  const Result<void> result = poll_archives({database, options.request_timeout}, range, version, options);
   if (result) return {};
+  if (result.error().code == ErrorCode::range_lost) {
+    return make_error(ErrorCode::io_error,
+                      "the rows were published at version {}, but they may not be archived, and {}. Keep their source",
+                      version, result.error().message);
+  }
   // The codes of a rejected or refused request would suggest that the commit did not take effect.
   return make_error(ErrorCode::io_error,
                     "the cluster serves the rows from version {} on, but they may not be archived: {}. Keep their "

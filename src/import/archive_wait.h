@@ -13,7 +13,8 @@ Result<void> send_archive_report(const client::RawClient& client, proto::Archive
 
 // Waits until all keys are restorable at `version` or later, from each archive whose writer is archiving commits.
 // Fails with io_error once such a writer has been absent after it began the copy, or unable to copy rows, or no leader
-// has answered, for options.request_timeout.
-Result<void> wait_for_archives(const Database& database, Version version, const TransferOptions& options);
+// has answered, for options.request_timeout, and if a key of the published `range` is lost meanwhile.
+Result<void> wait_for_archives(const Database& database, const KeyRange& range, Version version,
+                               const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -1,5 +1,7 @@
 #include "import/job_client.h"
 
+#include <algorithm>
+
 #include "client/client_core.h"
 
 namespace tillerkv {
@@ -35,6 +37,12 @@ Future<proto::ImportReply> query_imports(client::RawClient client, std::string j
   Result<proto::CommitReply> reply = co_await client.send_commit(std::move(query));
   CO_RETURN_IF_ERROR(reply);
   co_return std::move(*reply->mutable_import_state());
+}
+
+bool overlaps_lost_range(const proto::ImportReply& state, const KeyRange& range) {
+  return std::ranges::any_of(state.lost_ranges(), [&](const proto::KeyRange& lost) {
+    return lost.begin() < range.end && range.begin < lost.end();
+  });
 }
 
 Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, KeyRange range) {

@@ -30,6 +30,8 @@ Future<void> wait_for_all(std::vector<Future<void>> futures);
 // Yields the cluster's lost ranges, and the newest job named `job_name` if there is one.
 Future<proto::ImportReply> query_imports(client::RawClient client, std::string job_name = "");
 
+bool overlaps_lost_range(const proto::ImportReply& state, const KeyRange& range);
+
 // Yields the ascending parts of `range` that are not lost.
 Future<std::vector<KeyRange>> list_readable_ranges(client::RawClient client, KeyRange range);
 

@@ -55,12 +55,6 @@ Future<Version> find_replacement_version(JobClient& client, KeyRange range, Vers
   co_return version;
 }
 
-bool overlaps_lost_range(const proto::ImportReply& state, const KeyRange& range) {
-  return std::ranges::any_of(state.lost_ranges(), [&](const proto::KeyRange& lost) {
-    return lost.begin() < range.end && range.begin < lost.end();
-  });
-}
-
 // Yields RestoreState::first_version. Only this step of a restore needs no admin role, and it advances past version 0.
 Future<Version> read_first_version(JobClient& client) {
   proto::CommitRequest request;

@@ -311,6 +311,19 @@ def test_aborted_import_leaves_cluster_empty_for_a_restore(start_cluster, tmp_pa
     assert read_rows(target) == [(b"key", b"value")]
 
 
+def wait_for_refusal(read_rows_at_version):
+    """A node refuses a skipped version once it has received the topology."""
+
+    def is_refused():
+        try:
+            read_rows_at_version()
+        except tillerkv.TransactionTooOldError as error:
+            return "not of this cluster" in str(error)
+        return False
+
+    wait_until(is_refused, "the refusal of the version")
+
+
 def copy_rows_into_original(start_cluster, tmp_path, command):
     """Returns a cluster and its restored copy, after `command` has loaded a row of the copy into the original."""
     source, restored, path = start_cluster(), start_cluster(), tmp_path / "rows"
@@ -331,10 +344,9 @@ def test_original_refuses_versions_of_restored_cluster(start_cluster, tmp_path, 
     source, restored = copy_rows_into_original(start_cluster, tmp_path, command)
     version = require_success(restored, "set", "p/2", "value")["version"]
     with tillerkv.connect(source.addresses) as db:
-        with pytest.raises(tillerkv.TransactionTooOldError, match="not of this cluster"):
-            db.snapshot(version=version).get(b"p/2")
-        with pytest.raises(tillerkv.TransactionTooOldError, match="not of this cluster"):
-            list(db.read_changes(b"p/", b"p0", after_version=version, until_version=db.snapshot().version))
+        wait_for_refusal(lambda: db.snapshot(version=version).get(b"p/2"))
+        last_version = db.snapshot().version
+        wait_for_refusal(lambda: list(db.read_changes(b"p/", b"p0", after_version=version, until_version=last_version)))
 
 
 def test_import_into_original_reuses_no_version_of_restored_cluster(start_cluster, tmp_path):
@@ -418,8 +430,7 @@ def test_same_unmarked_file_keeps_versions_of_restored_cluster_distinct(start_cl
     require_success(restored, "restore", tmp_path / "backup")
     versions = {cluster: import_unmarked_version(cluster, tmp_path, 1 << 49) for cluster in (source, restored)}
     with tillerkv.connect(max(versions, key=versions.get).addresses) as db:
-        with pytest.raises(tillerkv.TransactionTooOldError, match="not of this cluster"):
-            db.snapshot(version=min(versions.values())).get(b"key")
+        wait_for_refusal(lambda: db.snapshot(version=min(versions.values())).get(b"key"))
 
 
 def test_import_accepts_snapshot_version_beyond_limit_of_version_advance(start_cluster, tmp_path):

@@ -249,6 +249,20 @@ def test_repeated_import_fails_after_forced_refill_has_omitted_its_rows(start_cl
     assert "has replaced its rows" in require_failure(setup.cluster, *command)
 
 
+def test_import_fails_if_its_range_is_lost_before_it_is_archived(start_cluster, tmp_path):
+    cluster, path = start_cluster("--tables", 6), write_file(tmp_path / "rows", generate_rows(b"p/", 1, 900_000))
+    with start_archiver(cluster, tmp_path / "archive") as archiver:
+        # The limit lets the writer store the log, and no file of the imported rows.
+        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
+        command = ("import", "--prefix", "p/", path, "--timeout", 600)
+        with run_until_report(cluster, "cannot copy rows", *command) as importer:
+            lose_shard(
+                cluster, select_shard=lambda shards: [item for item in shards if item["begin"] in ("", "p/")][-1]
+            )
+            assert "have been lost since" in importer.stderr.read()
+            assert importer.wait() == 3
+
+
 def test_gap_in_system_rows_needs_full_restore(start_cluster, tmp_path):
     cluster = start_cluster("--tables", 6, *SHORT_LOG)
     require_success(cluster, "backup", tmp_path / "backup")

@@ -35,7 +35,7 @@ Result<ExitCode> run_import(const ImportArguments& arguments, bool is_json) {
   Result<ImportResult> result = import_part(*database, plan, *source, options);
   RETURN_IF_ERROR(result);
   const bool is_published = result->version != 0;
-  if (is_published) RETURN_IF_ERROR(wait_for_archives(*database, result->version, options));
+  if (is_published) RETURN_IF_ERROR(wait_for_archives(*database, plan.range, result->version, options));
   print_result(is_json,
                {{"job", plan.job_name},
                 {"rows", result->row_count},

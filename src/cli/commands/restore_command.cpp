@@ -110,7 +110,7 @@ class RestoreCommand {
         restore_prefix(database, fetch_topology_, *plan, archive_, arguments_.is_forced, options_);
     print_crossing_commits(plan->crossing_commits, printed_count);
     RETURN_IF_ERROR(result);
-    RETURN_IF_ERROR(wait_for_archives(database, result->version, options_));
+    RETURN_IF_ERROR(wait_for_archives(database, plan->range, result->version, options_));
     Json json = describe_result(*result);
     json.update(describe_changes(*plan));
     print_result(is_json_, json,
@@ -129,7 +129,7 @@ class RestoreCommand {
                                         ? client::RawClient(database, options_.request_timeout).confirm_version().wait()
                                         : ranges->back().result.version;
     RETURN_IF_ERROR(version);
-    RETURN_IF_ERROR(wait_for_archives(database, *version, options_));
+    RETURN_IF_ERROR(wait_for_archives(database, get_whole_key_space(), *version, options_));
     Json json = Json::array();
     std::string text = fmt::format("restored {} lost range(s)", ranges->size());
     for (const auto& [range, result, missing_versions] : *ranges) {
