@@ -270,7 +270,7 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
   // A caller-owned ID may have copies that this library did not send. Errors in the request itself are reported as
   // such unless a copy is known to be outstanding.
   is_outcome_unknown_ = !is_decided_ && (response.may_have_committed || is_outcome_unknown_ ||
-                                         (source == IdSource::caller && !is_request_error(result.error().code)));
+                                         (source == IdSource::caller && !is_invalid_request(result.error().code)));
 
   Counters& counters = core_->get_counters();
   if (result) {

@@ -204,6 +204,11 @@ TEST_F(CommitTest, CloseOfSessionRepeatsAcknowledgementAfterRefusedCertificate) 
                                          Property(&Request::kind, Request::ACKNOWLEDGE)));
 }
 
+TEST_F(CommitTest, RefusedCertificateLeavesCallerOwnedSequenceUnknown) {
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  EXPECT_THAT(commit_write(database, {.client_id = "id", .sequence = 5}), HasError(ErrorCode::unknown_outcome, false));
+}
+
 TEST_F(CommitTest, RefusedCertificateLeavesEarlierDeletionUnknown) {
   first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
   EXPECT_THAT(wait_for(database.delete_client("actor")), HasError(ErrorCode::permission_denied, false));
