@@ -634,3 +634,34 @@ when the server deleted a temporary directory of its history during the listing.
 `test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored` once found 100 rows absent that it did not count as lost. A reduced copy failed in 1 of 22 runs, and showed that no row was lost:
 a shard's bound was `row/06` and 18 zero bytes, and the test compared keys with the escaped text of that bound. By reading, the search for a split key yields such a bound if a flush changes the sizes meanwhile.
 That test and `kill_user_shard` now decode each bound before they compare it.
+
+## Races found by reading and by injected delays
+
+These findings are model-labelled. A model read the Python tests of `operations`, `cluster`, `cli`, `compatibility`, `deployment`, `docs`, `examples` and `s3`.
+Those with real clusters, except the tests of packages and toolchains, then ran under two conditions, on a machine with a load of 50 to 480:
+
+- Pauses of up to 2 s between the lines of a test, and stalls of up to 0.8 s in each event loop and syncing thread, about every 5 s. 12 of about 480 tests failed.
+- Syncs that block in all processes at once, for up to 2 s of every 7 s. One of 482 tests failed.
+
+The tests of the row store and the runtime ran with delayed starts and wake-ups, of either the background threads or the test's own. Most of `SingleFaultTest` was too slow for that.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_delayed_copy_of_drain_is_refused_after_its_cancellation` | The drain completed before `--cancel`, in a plain run too. It takes about 2 s. By inspection, two other tests of that file need an incomplete drain too | The only successor is in maintenance. They pass with a pause before each line |
+| `test_scrub_repairs_flipped_bit_in_unread_row` | A compaction was running at the damage in 26 of 30 replicas. If it had read the row already and ended before the scrub, nothing needed a repair: 4 of 20 runs failed with a late scrub | It damages the only copy, and again only if an intact copy has replaced it without a repair. 24 of 24 such runs passed |
+| `test_status_and_metrics_explain_throttling` | During a slow sync, the first reason was "no quorum of log replicas that can write". By inspection, an election after the last write would also reset the metric | It writes until the expected reason and the metric both appear |
+| `test_log_grows_and_shrinks_under_load`, `test_drain_is_refused_until_another_server_can_take_over` | The command retries its refusal until the timeout, and printed another transient error of its last attempt | It is repeated until it prints that refusal, and must fail each time |
+| `FullDiskFlushesOnlyDeletionsIntoTheReserve` | The reserve shrinks after the flush, and any removal from it ends the injected fault. With late background threads, 19 of 30 runs failed | It first waits until the reserve has shrunk. 50 of 50 such runs passed |
+| `test_import_spreads_over_zones_and_resumes_after_failures` | By inspection: it waited for a healthy cluster during an import of 5 s, which it requires to stay unpublished | It waits before the import, which now takes 15 s |
+| `test_snapshot_outlasts_retention` | By inspection: a snapshot that stays open for 100 ms is pinned for 60 s, which equalled the timeout of the wait for its expiry | The timeout is 180 s |
+| Two tests of `test_identity.py` | By inspection: they copied a server's directory before SIGSTOP had stopped all its threads | `pause_process` waits for that |
+| `test_status_and_drain_skip_surviving_node_of_erased_cluster`, `test_damaged_history_never_gives_wrong_old_version` | By inspection: another thread writes a log line, possibly after its effect | They wait for the line |
+| `test_running_writer_replaces_a_damaged_log_file` | By inspection: it required exactly one log file | It damages every log file |
+
+These failures need a longer stall than a documented or built-in limit, and were left:
+
+- Three tests of the arcade example fail if an engine stalls for longer than its lease of 0.5 s. Slow syncs did not cause that.
+- Three tests that write raw frames failed, each after pauses of several seconds during or after its handshake.
+- The throttling test fails if an election occurs every few commits, apparently because each new leader admits further bytes. Three elections before the writes did no harm.
+
+A review of d600c529 found no way past the proxy: the node listens only on an address that it never advertises.
