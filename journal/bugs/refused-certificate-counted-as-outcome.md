@@ -8,5 +8,6 @@ Found by a model acting as tester (model-labelled). It is a remaining form of [a
 - **Fix.** Only `invalid_argument` and `too_large` prove that no copy can take effect. Five other requests had the same mistake; a second model found the first. A commit with a caller-owned sequence reports `unknown_outcome`, since another process may have sent it.
   After an earlier copy, `delete_client` and `open_session` now report `unknown_outcome`.
   The release of an undelivered claim, and the acknowledgement that releases a closed session, are repeated, so `close` no longer succeeds without it.
-- **Test.** `CommitTest.*RefusedCertificate*`. The changes of `open_session` and of the undelivered claim have no test of their own.
+  That model also found that a refusal during a queue's handler used an attempt, and made a dead letter. It no longer does.
+- **Test.** `CommitTest.*RefusedCertificate*` and `RefusedCertificateUsesNoAttempt`. The changes of `open_session` and of the undelivered claim have no test of their own.
 - **Cost.** While its certificate is refused, a commit that waits for an earlier outcome, and the `close` of a session, fail only at their timeouts, as in an outage.

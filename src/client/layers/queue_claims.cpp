@@ -67,8 +67,9 @@ QueueClaims::Cause QueueClaims::classify_failure(Stage stage, std::optional<Erro
   if (error_code == ErrorCode::timeout || error_code == ErrorCode::cancelled || is_retryable_rejection(*error_code)) {
     return Cause::timeout;
   }
-  return is_temporary_error(*error_code) || error_code == ErrorCode::range_lost ? Cause::temporary_error
-                                                                                : Cause::handler_failure;
+  const bool is_external =
+      is_temporary_error(*error_code) || may_succeed_later(*error_code) || error_code == ErrorCode::range_lost;
+  return is_external ? Cause::temporary_error : Cause::handler_failure;
 }
 
 void QueueClaims::handle_run_end(const std::string& key, bool is_committed, std::optional<ErrorCode> error_code) {

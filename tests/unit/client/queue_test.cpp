@@ -1,4 +1,5 @@
 // The errors that a consumer outlasts.
+#include "protocol/operations.h"
 #include "tests/unit/client/client_fixture.h"
 
 namespace tillerkv {
@@ -34,6 +35,23 @@ TEST_F(QueueErrorTest, DestructionOfLastCopyEndsPendingClaim) {
   ASSERT_FALSE(claims.await_ready());
   copy.reset();
   EXPECT_EQ(wait_for(std::move(claims)), std::vector<std::string>());
+}
+
+TEST_F(QueueErrorTest, RefusedCertificateUsesNoAttempt) {
+  using namespace std::string_literals;
+  add_message();
+  const std::string claim = wait_for(consumer.claim_messages()).value().at(0);
+  first.rows = {{claim, "v\0\0\0\1gift"s}};
+  const Transaction attempt = database.begin_run();
+  ASSERT_TRUE(wait_for(consumer.take_message(attempt, claim)).value());
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  ASSERT_THAT(wait_for(attempt.finish_attempt(false)), HasError(ErrorCode::permission_denied, false));
+  scheduler.run_for(1s);
+  std::vector<std::string> stored_values;
+  visit_mutations(first.commits.back().mutations(), [&](const Mutation& mutation) {
+    if (mutation.type == MutationType::set) stored_values.emplace_back(mutation.operand);
+  });
+  EXPECT_THAT(stored_values, testing::ElementsAre("v\0\0\0\0gift"s));
 }
 
 TEST_F(QueueErrorTest, FailedFirstReadOfWatchIsRepeated) {
