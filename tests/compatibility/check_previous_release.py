@@ -125,3 +125,12 @@ def test_standby_of_previous_release_reloads_its_system_rows(tmp_path, monkeypat
                 follower.kill()
     if "may have moved" in report:
         raise ChildProcessError(report)
+
+
+def test_unmarked_file_keeps_previous_release_below_restored_clusters(tmp_path):
+    input_path = tmp_path / "rows"
+    input_path.write_text(json.dumps({"key": r"p/\x00\x02\x11\x12\x13\x14\x15\x16", "value": ""}))
+    with start_cluster(PREVIOUS_BINARY, tmp_path / "cluster", ["--base-port", find_base_port()]) as cluster:
+        cluster.binary = BINARY
+        command = cluster.build_command("import", "--prefix", "p/", input_path)
+        assert 1 << 41 < json.loads(subprocess.check_output(command, timeout=TIMEOUT_SECONDS))["version"] < 1 << 42

@@ -63,7 +63,7 @@ TEST_F(LogBoundTest, CommitsResumeAfterRebuildOfTwoReplicas) {
 
 TEST_F(LogBoundTest, BoundHoldsAcrossElectionsUntilSecondReplicaReturns) {
   kill_tables({0, 1});
-  write_until_throttled();
+  std::ignore = write_until_throttled();
   run_for(1s);
   for (int count = 0; count < 3; ++count) {
     Machine& leader = get_leader();

@@ -11,7 +11,6 @@ LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder
                      const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers)
     : loop_(loop),
       discovery_(discovery),
-      options_(options),
       handlers_(std::move(handlers)),
       log_(election.epoch, election.voters.at(election.adopted_name), adopted_tail, options.retained_log_bytes),
       membership_(loop, discovery, options, log_, election),

@@ -74,7 +74,6 @@ class LogWriter : public LogControl {
 
   EventLoop& loop_;
   ReplicaDiscovery& discovery_;
-  const StoreOptions& options_;
   Handlers handlers_;
   std::uint64_t fetch_id_base_ = loop_.draw_random() >> 1;
   EpochLog log_;
