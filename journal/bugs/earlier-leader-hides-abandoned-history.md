@@ -8,6 +8,8 @@
 
 **Fix.** Release 0.3.0 lists its recovery elections in the topology, which its servers report in their status. The writer and both restores then compare with those, and fail with `unavailable` if no server reports them.
 
+The restores first took the topology of whichever address answered first, so a node of another cluster in `--addresses` failed 7 of a tester's 50 commands (model-labelled). They now name the connected cluster.
+
 **Test.** `HistoryTest.LeaderOfAnEarlierReleaseIsCheckedByTheTopology`. The tester's script passes for the writer and the prefix restore.
 In one run with real nodes of both releases, a writer and prefix restores accepted their own history through seven changes of the leader, with power losses and a `trust`.
 

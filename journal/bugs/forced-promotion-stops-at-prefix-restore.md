@@ -17,5 +17,11 @@ A tester (model-labelled) found that the follower also stopped before a copied p
 **Test.** `test_forced_promotion_keeps_commits_after_uncopied_prefix_restore` compares all rows, and then loads both the replaced and the restored rows into the promoted cluster.
 It replaces a test that required the promoted cluster to serve the replaced rows, which the original cluster never held together with the later commits.
 
-**Cost.** The prefix is empty until the operator restores it, even if the first restore changed one row. Later writes inside it are only in the archive's `history`.
+**Cost.** The prefix is empty until the operator restores it, even if the first restore changed one row.
 If the source has been deleted and the archive's file of that prefix is missing too, the promotion deletes the last copy of the replaced rows.
+
+**Later trades.** The first form of this fix discarded the later writes inside the prefix, as after an import. A tester (model-labelled) showed that the repeated restore then duplicated one item of a trade and destroyed the other.
+The cursor now marks a skipped restore, and the follower stops before the first batch that writes to a skipped range. `test_forced_promotion_keeps_no_half_of_trade_with_uncopied_prefix` shows it.
+
+**After such a write (open).** The commits from that batch on are given up. Keeping them was that first form: the write applies to rows that the archive lacks, so only its other half can be kept.
+`test_forced_promotion_keeps_commits_after_write_to_uncopied_prefix` is an expected failure.

@@ -75,7 +75,7 @@ HistoryRelation compare_history(std::uint64_t instance_id, const HistoryPoint& p
 Result<HistoryRelation> resolve_relation(std::uint64_t instance_id, const HistoryPoint& point, ClusterHistory history,
                                          const TopologySource& fetch_topology) {
   if (point.epoch != 0 && history.description.epoch() == 0) {
-    const proto::Topology topology = fetch_topology();
+    const proto::Topology topology = fetch_topology(history.cluster_id);
     if (topology.index() == 0 || !are_instances_compatible(topology.instance_id(), history.instance_id)) {
       return make_error(ErrorCode::unavailable,
                         "the leader runs release 0.3.0, and no server has reported the cluster's recovery elections");

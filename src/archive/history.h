@@ -32,8 +32,8 @@ enum class HistoryRelation : std::uint8_t {
 
 // `history` must have been confirmed after `point` was read.
 HistoryRelation compare_history(std::uint64_t instance_id, const HistoryPoint& point, const ClusterHistory& history);
-// Blocks, and returns the newest topology that the cluster's servers report, or an empty one.
-using TopologySource = std::function<proto::Topology()>;
+// Blocks, and returns the newest topology that the servers of `cluster_id` report, or an empty one.
+using TopologySource = std::function<proto::Topology(const std::string& cluster_id)>;
 // As compare_history. If `point` has an epoch and the leader runs release 0.3.0, the recovery elections come from
 // `fetch_topology`, and its failure gives `unavailable`.
 Result<HistoryRelation> resolve_relation(std::uint64_t instance_id, const HistoryPoint& point, ClusterHistory history,

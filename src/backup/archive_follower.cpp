@@ -154,24 +154,44 @@ class Follower {
 
   // Replays the log alone, and leaves the range of each import or prefix restore empty. It stops before an inexact
   // refill of a range with rows: the standby cluster's rows are more complete, and no command could reload that range.
+  // It also stops before a write to the prefix of a restore, whose repetition would otherwise undo half of a trade.
   Result<void> cross_gap(Version log_end) {
     options_.report_progress(fmt::format("a forced promotion crosses the gap after version {}", cursor_.version()));
-    const auto skip_import = [this](const ArchivedCommit& commit) -> Result<void> {
+    // The state after the last whole batch.
+    Version batch_version = cursor_.version();
+    std::uint64_t batch_time_ms = cursor_.time_ms();
+    std::size_t batch_bytes = mutations_.size();
+    const auto replay_commit = [&](const ArchivedCommit& commit) -> Result<void> {
+      if (!commit.is_import && cursor_.has_skipped_restore() && has_skipped_write(commit.mutations, cursor_)) {
+        mutations_.resize(batch_bytes);
+        cursor_.set_version(batch_version);
+        cursor_.set_time_ms(batch_time_ms);
+        unskippable_version_ = batch_version + 1;
+        return make_error(ErrorCode::cancelled, "version {} writes to a skipped range", commit.version);
+      }
+      RETURN_IF_ERROR(add_commit(commit));
+      if (commit.ends_batch || commit.is_import) {
+        batch_version = commit.version;
+        batch_time_ms = commit.commit_time_ms;
+        batch_bytes = mutations_.size();
+      }
+      return {};
+    };
+    const auto skip_import = [&](const ArchivedCommit& commit) -> Result<void> {
       if (commit.annotation == get_lost_shard_job_name(/*is_exact=*/true)) {
-        return add_commit({.version = commit.version, .commit_time_ms = commit.commit_time_ms, .ends_batch = true});
+        return replay_commit({.version = commit.version, .commit_time_ms = commit.commit_time_ms, .ends_batch = true});
       }
       const KeyRange range = get_imported_range(commit);
       cursor_.set_version(commit.version - 1);
       const bool is_prefix_restore = commit.annotation == derive_job_name("restore", range);
       const Result<bool> must_keep_rows = is_prefix_restore ? Result<bool>(false) : has_rows(range);
       RETURN_IF_ERROR(must_keep_rows);
-      if (!*must_keep_rows && add_skipped_range(range, cursor_)) return add_commit(commit);
+      if (!*must_keep_rows && add_skipped_range(range, is_prefix_restore, cursor_)) return replay_commit(commit);
       unskippable_version_ = commit.version;
       return make_error(ErrorCode::cancelled, "the import at version {} cannot be skipped", commit.version);
     };
-    const Result<void> result =
-        archive_.read_commits(get_whole_key_space(), cursor_.version(), log_end, OutsideMutations::none,
-                              std::bind_front(&Follower::add_commit, this), skip_import);
+    const Result<void> result = archive_.read_commits(get_whole_key_space(), cursor_.version(), log_end,
+                                                      OutsideMutations::none, replay_commit, skip_import);
     const bool is_stopped = unskippable_version_ > cursor_.version();
     if (!is_stopped) RETURN_IF_ERROR(result);
     cursor_.set_version(is_stopped ? unskippable_version_ - 1 : log_end);
@@ -294,7 +314,7 @@ class Follower {
   proto::CursorCondition condition_;  // Names the cursor before mutations_.
   std::string mutations_;
   std::optional<KeyRange> imported_range_;
-  Version unskippable_version_ = 0;  // Of the last import at which cross_gap has stopped.
+  Version unskippable_version_ = 0;  // The last one before which cross_gap has stopped.
   SessionEndTracker sessions_;
   std::vector<KeyRange> lost_ranges_;
   bool is_cursor_lost_;

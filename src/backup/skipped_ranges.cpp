@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/operations.h"
+
 namespace tillerkv {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr std::size_t kMaxCursorBytes = 15'000;
 
 }  // namespace
 
-bool add_skipped_range(KeyRange range, proto::StandbyCursor& cursor) {
+bool add_skipped_range(KeyRange range, bool is_prefix_restore, proto::StandbyCursor& cursor) {
   if (range.end > kSystemKeyBegin) return false;
   for (const proto::KeyRange& other : cursor.skipped_ranges()) {
     if (other.end() <= range.begin || range.end <= other.begin()) continue;
@@ -18,6 +20,7 @@ bool add_skipped_range(KeyRange range, proto::StandbyCursor& cursor) {
   }
   proto::StandbyCursor next = cursor;
   remove_skipped_ranges(range, next);
+  next.set_has_skipped_restore(cursor.has_skipped_restore() || is_prefix_restore);
   proto::KeyRange& added = *next.add_skipped_ranges();
   added.set_begin(range.begin);
   added.set_end(range.end);
@@ -34,12 +37,25 @@ void remove_skipped_ranges(const KeyRange& loaded_range, proto::StandbyCursor& c
     return loaded_range.begin <= range.begin() && range.end() <= loaded_range.end;
   };
   ranges.erase(std::remove_if(ranges.begin(), ranges.end(), is_loaded), ranges.end());
+  if (ranges.empty()) cursor.clear_has_skipped_restore();
 }
 
 bool is_key_skipped(std::string_view key, const proto::StandbyCursor& cursor) {
   const auto range = std::ranges::partition_point(cursor.skipped_ranges(),
                                                   [&](const proto::KeyRange& other) { return other.end() <= key; });
   return range != cursor.skipped_ranges().end() && range->begin() <= key;
+}
+
+bool has_skipped_write(std::string_view mutations, const proto::StandbyCursor& cursor) {
+  bool has_write = false;
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    const auto is_cleared = [&](const proto::KeyRange& range) {
+      return mutation.key < range.end() && range.begin() < mutation.operand;
+    };
+    has_write |= mutation.type == MutationType::clear_range ? std::ranges::any_of(cursor.skipped_ranges(), is_cleared)
+                                                            : is_key_skipped(mutation.key, cursor);
+  });
+  return has_write;
 }
 
 }  // namespace tillerkv

@@ -230,34 +230,59 @@ def archive_uncopied_import(source, archive, tmp_path):
         wait_until(lambda: read_lines("history", archive, "--prefix", "q"), "the archiving of the commit")
 
 
-def test_forced_promotion_keeps_commits_after_uncopied_prefix_restore(start_cluster, tmp_path):
-    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+def promote_after_uncopied_prefix_restore(source, standby, tmp_path, has_trade=False):
+    """Returns the rows of p/ before the restore, and all rows before the trade."""
+    archive = tmp_path / "archive"
     rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
     with tillerkv.connect(source.addresses) as db:
         write_rows(db, rows)
     require_success(source, "backup", tmp_path / "backup")
     require_success(source, "set", "p/mistake", "value")
     held_rows = read_rows(source, b"p/")
-    command = ("restore", tmp_path / "backup", "--prefix", "p/", "--yes")
     with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
         resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (2_000_000, 2_000_000))
-        with BackgroundCommand(source, *command):
+        with BackgroundCommand(source, "restore", tmp_path / "backup", "--prefix", "p/", "--yes"):
             wait_until(lambda: read_rows(source, b"p/") == rows, "the publication", timeout=300)
         require_success(source, "set", "later", "value")
-        wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
+        later_rows = read_rows(source)
+        if has_trade:
+            with tillerkv.connect(source.addresses) as db:
+                db.run(lambda transaction: [transaction.clear(b"p/00"), transaction.set(b"buyer", b"item")])
+            require_success(source, "set", "last", "value")
+        last_key = "last" if has_trade else "later"
+        wait_until(lambda: read_lines("history", archive, "--prefix", last_key), "the archiving of the commit")
         archiver.kill()
         wait_for_follower_report(standby)
         result = require_success(standby, "promote", "--force", "--timeout", 240)
-    assert dict(read_rows(standby))[b"later"] == b"value"
     assert result["lost_ranges"] == [{"begin": "p/", "end": "p0"}]
-    assert read_rows(standby) == [row for row in read_rows(source) if not row[0].startswith(b"p/")]
+    return held_rows, later_rows
+
+
+def test_forced_promotion_keeps_commits_after_uncopied_prefix_restore(start_cluster, tmp_path):
+    standby, archive = start_cluster(), tmp_path / "archive"
+    held_rows, later_rows = promote_after_uncopied_prefix_restore(start_cluster(), standby, tmp_path)
+    assert read_rows(standby) == [row for row in later_rows if not row[0].startswith(b"p/")]
 
     # The promoted cluster can load both the replaced rows and the restored ones.
     version = require_success(standby, "restore", archive, "--verify-only")["max_version"]
     require_success(standby, "restore", archive, "--prefix", "p/", "--version", version, "--yes", "--force")
     assert read_rows(standby, b"p/") == held_rows
-    require_success(standby, *command, "--force")
-    assert read_rows(standby) == read_rows(source)
+    require_success(standby, "restore", tmp_path / "backup", "--prefix", "p/", "--yes", "--force")
+    assert read_rows(standby) == later_rows
+
+
+def test_forced_promotion_keeps_no_half_of_trade_with_uncopied_prefix(start_cluster, tmp_path):
+    standby = start_cluster()
+    _, later_rows = promote_after_uncopied_prefix_restore(start_cluster(), standby, tmp_path, has_trade=True)
+    require_success(standby, "restore", tmp_path / "backup", "--prefix", "p/", "--yes", "--force")
+    assert read_rows(standby) == later_rows
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="the follower stops before a write to that prefix")
+def test_forced_promotion_keeps_commits_after_write_to_uncopied_prefix(start_cluster, tmp_path):
+    standby = start_cluster()
+    promote_after_uncopied_prefix_restore(start_cluster(), standby, tmp_path, has_trade=True)
+    assert dict(read_rows(standby))[b"last"] == b"value"
 
 
 def has_crossed_after_interrupted_promotion(standby, follower):

@@ -13,7 +13,7 @@ namespace tillerkv {
 struct BackupSource {
   std::vector<Database> databases;  // They should use different nodes, and need the admin role.
   // Decides how the work is divided, and which unreadable ranges are lost. It may be stale or empty.
-  TopologySource fetch_topology;
+  std::function<proto::Topology()> fetch_topology;
 };
 
 // Takes a file with its range, version and time, and its packed rows. Thread-safe.

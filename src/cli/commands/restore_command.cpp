@@ -3,6 +3,7 @@
 #include "backup/archive_follower.h"
 #include "backup/lost_shard_restore.h"
 #include "cli/admin/cluster_state.h"
+#include "cli/admin/query_set.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/transfer_options.h"
 #include "cli/restore/prefix_preview.h"
@@ -178,8 +179,10 @@ class RestoreCommand {
   bool is_json_;
   Instant start_time_;
   TransferOptions options_ = get_transfer_options(arguments_.transfer);
-  TopologySource fetch_topology_ = [addresses = arguments_.transfer.client.node_addresses] {
-    return collect_cluster_state(addresses, {}, kStatusTimeout).topology;
+  TopologySource fetch_topology_ = [addresses =
+                                        arguments_.transfer.client.node_addresses](const std::string& cluster_id) {
+    QuerySet queries(cluster_id, kStatusTimeout);
+    return collect_cluster_state(queries, {.node_addresses = addresses}).topology;
   };
 };
 

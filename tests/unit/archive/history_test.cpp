@@ -127,6 +127,11 @@ TEST_F(HistoryTest, LeaderOfAnEarlierReleaseIsCheckedByTheTopology) {
     history.reply_epoch = 3;
     history.version = 200;
 
+    const auto fetch_topology = [&](const std::string& cluster_id) {
+      return cluster_id == history.cluster_id ? topology : proto::Topology();
+    };
+    EXPECT_EQ(resolve_relation(history.instance_id, point, history, fetch_topology),
+              adopted_version == 100 ? own : abandoned);
     HistoryGuard guard("target");
     guard.reset_point(history.instance_id, point);
     EXPECT_THAT(describe_result(guard.accept_history(point, history)), StartsWith("unavailable"));
