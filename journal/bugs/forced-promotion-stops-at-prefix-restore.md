@@ -12,7 +12,9 @@ This reverses the other fix for prefix restores. No promoted cluster can have th
 One `restore --prefix` brings the prefix back, from the restore's source or from the archive's last version before it. Nothing brings the later commits into a promoted cluster.
 Keeping the replaced rows beside the later commits would duplicate each item that the restore had removed.
 
-A tester (model-labelled) found that the follower also stopped before a copied prefix restore, if that followed the gap of a missing file. It now crosses it and loads the prefix from the archive, and the tester's script passes.
+A tester (model-labelled) found that the follower also stopped before a copied prefix restore, if that followed the gap of a missing file. The first form of this fix cleared that prefix and loaded it afterwards,
+and another tester (model-labelled) showed that a promotion whose timeout expired during the load left it empty. The follower now replaces the rows in one commit: `test_forced_promotion_never_empties_copied_prefix_restore`.
+If that load outlasts `--timeout`, the promoted cluster has the state before the restore.
 
 **Test.** `test_forced_promotion_keeps_commits_after_uncopied_prefix_restore` compares all rows, and then loads both the replaced and the restored rows into the promoted cluster.
 It replaces a test that required the promoted cluster to serve the replaced rows, which the original cluster never held together with the later commits.

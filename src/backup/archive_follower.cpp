@@ -80,6 +80,7 @@ class Follower {
           std::ranges::upper_bound(intervals, cursor_.version(), {}, &RestorableInterval::max_version);
       if (interval == intervals.end()) {
         RETURN_IF_ERROR(wait_for_commits(*summary));
+        if (imported_range_) return {};
         continue;
       }
       cursor_.clear_is_at_gap();
@@ -155,6 +156,7 @@ class Follower {
   // Replays the log alone, and leaves the range of each import or prefix restore empty. It stops before an inexact
   // refill of a range with rows: the standby cluster's rows are more complete, and no command could reload that range.
   // It also stops before a write to the prefix of a restore, whose repetition would otherwise undo half of a trade.
+  // It ends with the load of a prefix restore that the archive has copied, which keeps the old rows until its commit.
   Result<void> cross_gap(Version log_end) {
     options_.report_progress(fmt::format("a forced promotion crosses the gap after version {}", cursor_.version()));
     // The state after the last whole batch.
@@ -184,6 +186,7 @@ class Follower {
       const KeyRange range = get_imported_range(commit);
       cursor_.set_version(commit.version - 1);
       const bool is_prefix_restore = commit.annotation == derive_job_name("restore", range);
+      if (is_prefix_restore && list_intact_partitions(archive_, range, commit.version)) return stop_at_import(commit);
       const Result<bool> must_keep_rows = is_prefix_restore ? Result<bool>(false) : has_rows(range);
       RETURN_IF_ERROR(must_keep_rows);
       if (!*must_keep_rows && add_skipped_range(range, is_prefix_restore, cursor_)) return replay_commit(commit);
@@ -192,6 +195,7 @@ class Follower {
     };
     const Result<void> result = archive_.read_commits(get_whole_key_space(), cursor_.version(), log_end,
                                                       OutsideMutations::none, replay_commit, skip_import);
+    if (imported_range_) return import_range(*imported_range_, cursor_.version() + 1);
     const bool is_stopped = unskippable_version_ > cursor_.version();
     if (!is_stopped) RETURN_IF_ERROR(result);
     cursor_.set_version(is_stopped ? unskippable_version_ - 1 : log_end);

@@ -285,6 +285,43 @@ def test_forced_promotion_keeps_commits_after_write_to_uncopied_prefix(start_clu
     assert dict(read_rows(standby))[b"last"] == b"value"
 
 
+def test_forced_promotion_never_empties_copied_prefix_restore(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, [(key, os.urandom(500_000)) for key in (b"other", b"p/1", b"p/2", b"p/3", b"p/4")])
+    with start_archiver(source, archive):
+        first_paths = list(archive.glob("*.rows"))
+        version = require_success(source, "set", "earlier", "value")["version"]
+        require_success(source, "set", "p/mistake", "value")
+        with start_follower(source, standby, archive):
+            pass
+        require_success(source, "restore", archive, "--prefix", "p/", "--version", version, "--yes")
+        wait_for_version(archive, require_success(source, "set", "p/later", "value")["version"])
+    for path in first_paths:
+        path.unlink()
+    # The limit lets the writer mark the files, and not copy the rows.
+    command = ["prlimit", "--fsize=200000", *source.build_command("backup", archive, "--continuous")]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as writer:
+        try:
+            assert any("is missing" in line for line in writer.stderr)
+        finally:
+            writer.kill()
+
+    def has_promotion_ended():
+        # The promotion's timeout could expire at any of these states.
+        with contextlib.suppress(tillerkv.TransactionTooOldError):
+            assert db.snapshot(allow_stale=True).get(b"p/1") is not None
+        return promotion.process.poll() is not None
+
+    with BackgroundCommand(standby, "restore", archive, "--follow", "--max-mib-per-second", 1):
+        wait_for_follower_report(standby)
+        with tillerkv.connect(standby.addresses) as db:
+            with BackgroundCommand(standby, "promote", "--force", "--timeout", 240) as promotion:
+                wait_until(has_promotion_ended, "the promotion", timeout=300)
+                assert promotion.process.returncode == 0
+    assert read_rows(standby) == read_rows(source)
+
+
 def has_crossed_after_interrupted_promotion(standby, follower):
     """Kills a forced promotion between its request to the follower and its commit."""
     follower.process.send_signal(signal.SIGSTOP)
