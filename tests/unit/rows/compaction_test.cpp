@@ -201,6 +201,8 @@ TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
   const Rows rows = scan_range(*store_, {"", "z"}, version_).rows;
   EXPECT_EQ(std::ranges::count(rows, std::string(kValueBytes, 'b'), &Rows::value_type::second), kRowCount);
 
+  // The number of overwritten values that remain depends on timing, and a disk with ample space may keep them.
+  ASSERT_TRUE(wait_until([&] { return store_->purge_rows({"", "z"}, version_).has_value(); }));
   write_version(++version_, pack_mutations({{MutationType::clear_range, "", make_row_key(kRowCount / 2)}}));
   flush_and_expire_history();
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
