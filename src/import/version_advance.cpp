@@ -10,15 +10,14 @@
 namespace tillerkv {
 namespace {
 
+// Clusters that import each other's rows in turn skip each time, and must stay far below the read-write role's limit.
+constexpr Version kMaxSkippingVersion = kMaxReadWriteRestoredVersion / 2;
+
 // The source may be a restored copy of this cluster, and continues to issue the versions after `source_version`.
 Version draw_target_version(Version source_version) {
-  if (source_version <= kMaxUnrestoredVersion || source_version > kMaxRestoredVersion) return source_version;
+  if (source_version <= kMaxUnrestoredVersion || source_version > kMaxSkippingVersion) return source_version;
   std::random_device random;
-  const Version skipped_count = std::uniform_int_distribution(kMinSkippedCount, 2 * kMinSkippedCount)(random);
-  // The request needs no higher role than one for source_version.
-  const Version limit =
-      source_version <= kMaxReadWriteRestoredVersion ? kMaxReadWriteRestoredVersion : kMaxRestoredVersion;
-  return std::min(source_version + skipped_count, limit);
+  return source_version + std::uniform_int_distribution(kMinSkippedCount, 2 * kMinSkippedCount)(random);
 }
 
 }  // namespace

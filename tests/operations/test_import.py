@@ -359,6 +359,23 @@ def test_import_into_original_reuses_no_version_of_restored_cluster(start_cluste
             raise ValueError(f"both clusters have issued version {versions[source]}")
 
 
+def import_snapshot_version(cluster, directory, version):
+    (directory / "rows").write_text(json.dumps({"key": "p/", "value": "", "snapshot_version": version}))
+    return require_success(cluster, "import", "--prefix", "p/", directory / "rows")["version"]
+
+
+def test_skipped_versions_leave_room_for_read_write_role(start_cluster, tmp_path):
+    version = (1 << 52) - (1 << 42)
+    assert version < import_snapshot_version(start_cluster(), tmp_path, version) < version + (1 << 32)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="further skips would use up the versions")
+def test_import_of_very_high_version_reuses_none_of_its_source(start_cluster, tmp_path):
+    source_version = (1 << 51) + 1
+    if (version := import_snapshot_version(start_cluster(), tmp_path, source_version)) < source_version + (1 << 32):
+        raise ValueError(f"the source will issue version {version} too")
+
+
 def test_repeated_empty_part_begins_no_second_import(cluster, tmp_path):
     parts = [[], [(b"twice/row", b"")]]
     options = ["import", "--prefix", "twice/", "--job", "twice", "--part"]
