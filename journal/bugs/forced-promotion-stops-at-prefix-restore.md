@@ -20,7 +20,10 @@ If that load outlasts `--timeout`, the promoted cluster has the state before the
 It replaces a test that required the promoted cluster to serve the replaced rows, which the original cluster never held together with the later commits.
 
 **Cost.** The prefix is empty until the operator restores it, even if the first restore changed one row.
-If the source has been deleted and the archive's file of that prefix is missing too, the promotion deletes the last copy of the replaced rows.
+The follower first reads the whole prefix in the archive. If that outlasts `--timeout`, the promotion ends before the restore.
+
+**The last copy.** The first form of this fix lacked that read. A tester (model-labelled) removed the prefix's row file, and the promotion deleted the only copy of 900 rows.
+If the read fails, the follower now stops before the restore and keeps its rows: `test_forced_promotion_keeps_last_copy_of_uncopied_prefix`.
 
 **Later trades.** The first form of this fix discarded the later writes inside the prefix, as after an import. A tester (model-labelled) showed that the repeated restore then duplicated one item of a trade and destroyed the other.
 The cursor now marks a skipped restore, and the follower stops before the first batch that writes to a skipped range. `test_forced_promotion_keeps_no_half_of_trade_with_uncopied_prefix` shows it.

@@ -153,8 +153,15 @@ class Follower {
     }
   }
 
-  // Replays the log alone, and leaves the range of each import or prefix restore empty. It stops before an inexact
-  // refill of a range with rows: the standby cluster's rows are more complete, and no command could reload that range.
+  // Whether the archive yields all rows of `range` at the cursor. Only a read finds the damage that no writer has
+  // marked.
+  bool can_read_range(const KeyRange& range) const {
+    const Result<std::vector<ArchivePartition>> partitions = archive_.list_partitions(range, cursor_.version());
+    return partitions && scan_partitions(create_range_reader(archive_, cursor_.version()), *partitions, options_);
+  }
+
+  // Replays the log alone, and leaves the range of each import or prefix restore empty. It stops before deleting rows
+  // that no command could load again: those that an inexact refill replaces, or that the archive cannot read.
   // It also stops before a write to the prefix of a restore, whose repetition would otherwise undo half of a trade.
   // It ends with the load of a prefix restore that the archive has copied, which keeps the old rows until its commit.
   Result<void> cross_gap(Version log_end) {
@@ -187,7 +194,8 @@ class Follower {
       cursor_.set_version(commit.version - 1);
       const bool is_prefix_restore = commit.annotation == derive_job_name("restore", range);
       if (is_prefix_restore && list_intact_partitions(archive_, range, commit.version)) return stop_at_import(commit);
-      const Result<bool> must_keep_rows = is_prefix_restore ? Result<bool>(false) : has_rows(range);
+      const Result<bool> must_keep_rows =
+          is_prefix_restore && can_read_range(range) ? Result<bool>(false) : has_rows(range);
       RETURN_IF_ERROR(must_keep_rows);
       if (!*must_keep_rows && add_skipped_range(range, is_prefix_restore, cursor_)) return replay_commit(commit);
       unskippable_version_ = commit.version;

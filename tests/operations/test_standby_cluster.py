@@ -230,7 +230,7 @@ def archive_uncopied_import(source, archive, tmp_path):
         wait_until(lambda: read_lines("history", archive, "--prefix", "q"), "the archiving of the commit")
 
 
-def promote_after_uncopied_prefix_restore(source, standby, tmp_path, has_trade=False):
+def promote_after_uncopied_prefix_restore(source, standby, tmp_path, has_trade=False, has_row_files=True):
     """Returns the rows of p/ before the restore, and all rows before the trade."""
     archive = tmp_path / "archive"
     rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
@@ -252,9 +252,13 @@ def promote_after_uncopied_prefix_restore(source, standby, tmp_path, has_trade=F
         last_key = "last" if has_trade else "later"
         wait_until(lambda: read_lines("history", archive, "--prefix", last_key), "the archiving of the commit")
         archiver.kill()
+        archiver.wait()
         wait_for_follower_report(standby)
+        if not has_row_files:
+            for path in archive.glob("*.rows"):
+                path.unlink()
         result = require_success(standby, "promote", "--force", "--timeout", 240)
-    assert result["lost_ranges"] == [{"begin": "p/", "end": "p0"}]
+    assert result["lost_ranges"] == ([{"begin": "p/", "end": "p0"}] if has_row_files else [])
     return held_rows, later_rows
 
 
@@ -269,6 +273,12 @@ def test_forced_promotion_keeps_commits_after_uncopied_prefix_restore(start_clus
     assert read_rows(standby, b"p/") == held_rows
     require_success(standby, "restore", tmp_path / "backup", "--prefix", "p/", "--yes", "--force")
     assert read_rows(standby) == later_rows
+
+
+def test_forced_promotion_keeps_last_copy_of_uncopied_prefix(start_cluster, tmp_path):
+    standby = start_cluster()
+    held_rows, _ = promote_after_uncopied_prefix_restore(start_cluster(), standby, tmp_path, has_row_files=False)
+    assert read_rows(standby, b"p/") == held_rows
 
 
 def test_forced_promotion_keeps_no_half_of_trade_with_uncopied_prefix(start_cluster, tmp_path):
