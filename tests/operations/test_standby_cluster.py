@@ -217,7 +217,7 @@ def test_forced_promotion_keeps_commits_after_uncopied_import(start_cluster, tmp
     assert dict(read_rows(standby, b"later"))[b"later"] == b"value"
 
 
-def archive_uncopied_import(source, archive, tmp_path):
+def archive_uncopied_import(source, archive, tmp_path, has_trade=False):
     """Leaves a stopped archive whose log continues after an import of p/ that it lacks."""
     rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
     with start_archiver(source, archive) as archiver:
@@ -226,8 +226,26 @@ def archive_uncopied_import(source, archive, tmp_path):
         with BackgroundCommand(source, "import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", rows)):
             wait_until(lambda: read_rows(source, b"p/"), "the publication", timeout=300)
         with tillerkv.connect(source.addresses) as db:
+            if has_trade:
+                db.run(lambda transaction: [transaction.clear(b"p/00"), transaction.set(b"buyer", b"item")])
             write_rows(db, [(b"p/written", b"inside"), (b"q", b"outside")])
         wait_until(lambda: read_lines("history", archive, "--prefix", "q"), "the archiving of the commit")
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the follower discards the writes to the import's range")
+def test_forced_promotion_keeps_no_half_of_trade_with_uncopied_import(start_cluster, tmp_path):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive), start_follower(source, standby, archive):
+        pass
+    archive_uncopied_import(source, archive, tmp_path, has_trade=True)
+    with BackgroundCommand(standby, "restore", archive, "--follow"):
+        wait_for_follower_report(standby)
+        require_success(standby, "promote", "--force", "--timeout", 240)
+    require_success(standby, "import", "--prefix", "p/", "--job", "repetition", tmp_path / "rows.jsonl")
+    owner_keys = dict(read_rows(standby)).keys() & {b"p/00", b"buyer"}
+    assert owner_keys
+    if len(owner_keys) > 1:
+        raise ValueError("both the seller and the buyer have the item")
 
 
 def promote_after_uncopied_prefix_restore(source, standby, tmp_path, has_trade=False, has_row_files=True):
