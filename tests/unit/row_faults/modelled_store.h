@@ -30,6 +30,8 @@ class ModelledStoreTest : public RowStoreTest {
     // The suffix makes the flushes store deltas, which would count twice if a recovery repeated them.
     if (version == 1) append_mutation(mutations, {MutationType::set, "counter", encode_number(0) + "suffix"});
     append_mutation(mutations, {MutationType::add, "counter", encode_number(version)});
+    // The flushes store the sum of this one.
+    append_mutation(mutations, {MutationType::add, "short-counter", encode_number(version)});
     return mutations;
   }
 
@@ -40,7 +42,9 @@ class ModelledStoreTest : public RowStoreTest {
         const std::string key(mutation.key);
         if (mutation.type == MutationType::clear) model.erase(key);
         if (mutation.type == MutationType::set) model[key] = mutation.operand;
-        if (mutation.type == MutationType::add) model[key] = encode_number(version * (version + 1) / 2) + "suffix";
+        if (mutation.type == MutationType::add) {
+          model[key] = encode_number(version * (version + 1) / 2) + (key == "counter" ? "suffix" : "");
+        }
         if (mutation.type == MutationType::clear_range) {
           model.erase(model.lower_bound(key), model.lower_bound(std::string(mutation.operand)));
         }
