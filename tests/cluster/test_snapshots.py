@@ -65,7 +65,9 @@ def test_version_outlasts_pin_delay_under_any_retention(short_cluster):
 
 def test_snapshot_outlasts_retention(short_cluster):
     cluster = short_cluster
+    start_time = time.monotonic()
     closed_version = cluster.database.snapshot().version
+    open_duration = time.monotonic() - start_time
     cluster.write_row()
     snapshots = open_snapshots(cluster)
 
@@ -74,7 +76,7 @@ def test_snapshot_outlasts_retention(short_cluster):
         return all(entry["horizon"] > closed_version for entry in cluster.get_status()["tables"])
 
     # If the first snapshot was open for 100 ms, its pin lasts for 60 s.
-    wait_until(has_expired, "the expiry of a version without a snapshot", timeout=180)
+    wait_until(has_expired, "the expiry of a version without a snapshot", timeout=60 if open_duration < 0.05 else 180)
     with pytest.raises(tillerkv.TransactionTooOldError):
         cluster.database.snapshot(version=closed_version).get(b"item/00000")
     check_snapshots(snapshots)

@@ -33,6 +33,10 @@ def declare_disks_lost(cluster, names):
         run_successfully(cluster, "drain", name, "--force")
 
 
+def read_reload_decision(follower):
+    return next(line for line in follower.stderr if b"could undo" in line or b"all rows of version" in line)
+
+
 def lose_shard(cluster, **options):
     shard = kill_shard_replicas(cluster, **options)
     declare_disks_lost(cluster, shard["replicas"])
@@ -232,9 +236,7 @@ def test_copy_at_refill_of_system_rows_recognizes_earlier_import(start_cluster, 
         wait_for_version(archive, version)
     require_success(restored, "restore", archive, "--version", version)
     require_success(restored, "clear", "p/1")
-    exit_code, result = run_command(restored, *command)
-    if exit_code == 0:
-        raise ValueError(f"the import has applied again: {result}")
+    assert "published this input" in require_failure(restored, *command)
 
 
 def test_repeated_import_fails_after_forced_refill_has_omitted_its_rows(start_cluster, tmp_path):
@@ -408,7 +410,7 @@ def test_standby_without_cursor_keeps_commits_of_missing_log_file(start_cluster,
     lose_shard(standby)
     with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
         try:
-            assert b"could undo" in next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+            assert b"could undo" in read_reload_decision(follower)
         finally:
             follower.kill()
     with start_archiver(source, archive), BackgroundCommand(standby, "restore", archive, "--follow"):
@@ -435,7 +437,7 @@ def test_standby_without_cursor_keeps_rows_of_missing_row_file(start_cluster, tm
     lose_shard(standby)
     with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
         try:
-            assert b"could undo" in next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+            assert b"could undo" in read_reload_decision(follower)
         finally:
             follower.kill()
 
@@ -448,7 +450,7 @@ def test_standby_without_cursor_is_promoted_after_uncopied_import(start_cluster,
     lose_shard(standby)
     with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
         try:
-            assert b"loaded" in next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+            assert b"all rows of version" in read_reload_decision(follower)
             wait_for_follower_report(standby)
             result = require_success(standby, "promote", "--force", "--timeout", 240)
         finally:
@@ -476,7 +478,7 @@ def test_standby_without_cursor_is_reloaded_despite_open_damage_gap(start_cluste
     lose_shard(standby)
     with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
         try:
-            report = next(line for line in follower.stderr if b"could undo" in line or b"loaded" in line)
+            report = read_reload_decision(follower)
         finally:
             follower.kill()
     if b"could undo" in report:
