@@ -10,6 +10,9 @@ A model that wrote none of them read every change to `tests` and `bench` from d6
 | `OverwritesAllRowsAndFreesClearedRange` | A clear that meets uncompacted overwrites | A second test without the purge, which clears all rows. Not run |
 | `modelled_store.h` | A counter of 8 bytes under faults, whose flush now stores the sum | Both counters. All 82 tests of `row_faults_test` passed once with them |
 
+All three were then changed so, and so were the first two tests under "By reading". The second test is `FreesAllRowsBesideOverwrittenValues`. With the helper that other such tests use, it failed in 24 of 24 runs:
+that permits 256 KB of files, and two manifests of 342 KB remain. It instead requires 1.5 times the free space of the test beside it.
+
 ## Other changed tests
 
 | Test | Verdict |

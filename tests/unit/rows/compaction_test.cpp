@@ -208,6 +208,15 @@ TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
 }
 
+TEST_F(SmallDiskTest, FreesAllRowsBesideOverwrittenValues) {
+  for (const char filler : {'a', 'b'}) {
+    for (int part = 0; part < kPartCount; ++part) ASSERT_NO_FATAL_FAILURE(write_part(part, filler));
+  }
+  write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
+  flush_and_expire_history();
+  EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes * 3 / 2; }));
+}
+
 TEST_F(SmallDiskTest, DeletesExpiredHistoryAfterDiskIsFull) {
   // With a GC watermark of 0, every version stays in the history.
   const std::string mutations = pack_mutations({{MutationType::set, "key", std::string(kValueBytes * 8, 'v')}});
