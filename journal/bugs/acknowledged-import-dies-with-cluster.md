@@ -34,4 +34,4 @@ Three other channels were considered, and not built. Reports as rows or outcomes
 A session or lease of the writer needs the system rows, whose refill is one of the commands that wait. An option that names the archive protects nobody by default.
 
 **Other writers (open).** A tester (model-labelled) showed that a writer of 0.3.0 is not awaited at cluster version 4 either. It sends no report, and reads the log as a change feed does, so the upgrade's steps now restart it.
-Writers of two copies of one archive report the same ID, so the command succeeds once either copy has the rows.
+[Writers of two copies of one archive](writers-of-copied-archive-count-as-one.md) count as one.

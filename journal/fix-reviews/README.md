@@ -42,3 +42,16 @@ The scripts of earlier bugs ran on fd1bdfd7, on an overloaded machine.
 | 110 of earlier bugs | 107 | The one that needs `trust` still fails. One had no verdict, as before. One did not balance its shards in its set-up, and passed on d628e9af. |
 
 The two `chaos` commands above ran once each on d628e9af, beside other tests, and all five promises held. The first made 1,985,306 commits through 8 faults. The second lost 6 table servers, and its longest outage was 626 ms.
+
+## The fourth round
+
+Three new testers took [the core](core-at-d600c529.md), [the clients](clients-at-d600c529.md) and [the operator's tools](operator-tools-at-d600c529.md) at d600c529, and found 16 bugs.
+Others then attacked the fixes to [the servers](servers-fourth-round.md), [the clients](clients-fourth-round.md) and [the archives](archives-fourth-round.md), and checked [the changed tests](changed-tests-fourth-round.md).
+They found five regressions, which are fixed, and five further bugs, of which one is only documented and one is open.
+
+The scripts of earlier bugs ran on 66f43fdc, on an overloaded machine.
+
+| Scripts | Passed | The others |
+| --- | --- | --- |
+| 161 of the bugs of 0.3.0 | 160 | The one for `purge` had no verdict, because the files of its set-up were gone. |
+| 110 of earlier bugs | 108 | The one that needs `trust` still fails. One had no verdict, as before. Two of the 108 passed only once the Node.js package was built. |

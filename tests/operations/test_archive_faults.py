@@ -4,6 +4,7 @@ import json
 import os
 import random
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -274,6 +275,23 @@ def test_import_during_writer_outage_is_restorable_with_later_commits(start_clus
             writer.kill()
     if not is_restorable(target, "--prefix", "catalog/", "--version", version):
         raise LookupError("the archive lacks the imported rows")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="both writers report the same archive ID")
+def test_import_waits_for_the_writer_of_each_copy_of_an_archive(start_cluster, tmp_path):
+    cluster, target, copied_target = start_cluster(), tmp_path / "archive", tmp_path / "copy"
+    path = write_file(tmp_path / "rows.jsonl", [(b"catalog/1", random.randbytes(250_000).hex().encode())])
+    with start_archiver(cluster, target):
+        pass
+    shutil.copytree(target, copied_target)
+    with start_archiver(cluster, target), start_archiver(cluster, copied_target) as writer:
+        # The limit lets this writer store the log, and no file of the imported rows.
+        resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
+        exit_code, result = run_command(cluster, "import", "--prefix", "catalog/", path, "--timeout", 120)
+        writer.kill()
+    if exit_code == 0 and not is_restorable(copied_target, "--version", result["version"]):
+        raise LookupError("the copy of the archive lacks the imported rows")
+    assert exit_code == 3
 
 
 def test_import_fails_after_its_commit_if_the_writer_stops_during_the_copy(start_cluster, tmp_path):
