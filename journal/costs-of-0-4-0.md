@@ -33,6 +33,15 @@ It alternated once more with fd1bdfd7, on an idle VM. Every run verified its dat
 | Median latency at 60,000 commits/s, ms | 2.6; 2.1; 2.3 | 2.3; 2.5; 2.4 |
 | p99 latency at that rate, ms | 11.5; 3.7; 4.6 | 4.6; 5.2; 4.8 |
 
+With the last fixes, at 458fe0db, every run again verified its data. The host was contended during the first two runs of 0.3.0, so only the third pair is comparable.
+
+| | 6a666fef (0.3.0) | 458fe0db |
+| --- | --- | --- |
+| Stateless peak, thousands of commits/s | 144; 238; 267 | 273; 254; 279 |
+| Median latency at 60,000 commits/s, ms | 23; 4.4; 2.2 | 2.5; 2.4; 2.2 |
+| CPU time of flushes at the peak, µs per commit | 14.1; 3.5; 3.8 | 5.6; 4.7; 5.1 |
+| The vCPUs' wait, s | 268; 62; 1 | 5; 1; 0 |
+
 Not measured: the key parity by itself, sessions with caller-owned sequences, which now make one commit in each round trip, and cached `snapshot=True` reads, which now go to the servers.
 
 ## A paused leader
