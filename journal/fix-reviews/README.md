@@ -55,3 +55,5 @@ The scripts of earlier bugs ran on 66f43fdc, on an overloaded machine.
 | --- | --- | --- |
 | 161 of the bugs of 0.3.0 | 160 | The one for `purge` had no verdict, because the files of its set-up were gone. |
 | 110 of earlier bugs | 108 | The one that needs `trust` still fails. One had no verdict, as before. Two of the 108 passed only once the Node.js package was built. |
+
+After the last fix, one more tester [recorded histories](recorded-histories-at-7ca10713.md) at up to 192,000 commits/s under faults, and ran both `chaos` commands above. No promise that it checked was broken.
