@@ -7,3 +7,4 @@ Found by a model acting as tester (model-labelled), by reading, and reproduced o
 - **Why it stays open.** Those writes apply to rows that the archive lacks. Stopping before the first one, as [after a prefix restore](forced-promotion-stops-at-prefix-restore.md), gives up all later commits instead,
   which `test_range_of_crossed_import_is_reported_as_lost_or_loaded_later` forbids. Replaying them onto the second import needs a new command, and was not attempted.
 - **Test.** `test_forced_promotion_keeps_no_half_of_trade_with_uncopied_import`, an expected failure.
+- **Cost.** None, since nothing was changed.

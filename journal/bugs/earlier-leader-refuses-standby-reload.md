@@ -6,3 +6,4 @@ Found by a model acting as tester (model-labelled), on real processes, in 2 of 2
 - **Cause.** That leader accepts only the cursor's version that it remembers, and the follower cannot read the lost cursor. A leader of this release also accepts a request after which nothing was written.
 - **Not attempted.** The old leader cannot be changed. The follower would have to take the version from that leader's status counters.
 - **Test.** `test_standby_of_previous_release_reloads_its_system_rows`, an expected failure.
+- **Cost.** None, since nothing was changed.

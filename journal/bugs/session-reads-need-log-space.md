@@ -16,3 +16,5 @@ Found by a model acting as tester (model-labelled). It is open.
 | The client reads its generation row | A further read for each run, or a guess from a timeout that the log is full |
 
 With each option, a cached session would also have to read past its own pending commits, whose outcomes are unknown.
+
+**Cost.** None, since nothing was changed.
