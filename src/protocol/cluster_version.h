@@ -6,7 +6,7 @@
 // of all servers and clients, so later releases extend version 3 instead, with Protocol Buffers fields that a receiver
 // may ignore, or through the cluster version.
 //
-// The cluster version covers what servers store and send to each other. It is `Topology.cluster_version`, and is 3 or 4
+// The cluster version covers what servers store and send to each other. It is `Topology.cluster_version`, and is 3 to 5
 // in this release. Each server announces the highest one that it supports in its `Hello`. Nothing that a client parses
 // depends on it.
 //

@@ -14,6 +14,8 @@ using ClusterVersion = std::uint32_t;
 inline constexpr ClusterVersion kMinClusterVersion = 3;
 // That of release 0.4.0. Its records have the layout of version 3.
 inline constexpr ClusterVersion kClusterVersion4 = 4;
+// That of release 0.5.0.
+inline constexpr ClusterVersion kClusterVersion5 = 5;
 ClusterVersion get_max_cluster_version();
 
 // The checksum of a log record that was written at `version`.

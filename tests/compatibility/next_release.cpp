@@ -1,4 +1,4 @@
-// Replaces src/protocol/release.cpp in the upgrade tests. At cluster version 5, log records have another checksum, so
+// Replaces src/protocol/release.cpp in the upgrade tests. At cluster version 6, log records have another checksum, so
 // the current release cannot read any of them.
 #include <xxhash.h>
 
@@ -6,10 +6,10 @@
 
 namespace tillerkv {
 
-ClusterVersion get_max_cluster_version() { return 5; }
+ClusterVersion get_max_cluster_version() { return 6; }
 
 std::uint64_t compute_record_checksum(ClusterVersion version, std::string_view bytes) {
-  return version < 5 ? XXH3_64bits(bytes.data(), bytes.size()) : XXH64(bytes.data(), bytes.size(), /*seed=*/0);
+  return version < 6 ? XXH3_64bits(bytes.data(), bytes.size()) : XXH64(bytes.data(), bytes.size(), /*seed=*/0);
 }
 
 }  // namespace tillerkv

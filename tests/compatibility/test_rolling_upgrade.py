@@ -14,7 +14,7 @@ from process_support import BINARY, TIMEOUT_SECONDS, find_base_port
 
 NEXT_BINARY = BINARY.with_name("tillerkv_next")
 BENCH_ARGUMENTS = ["--actors", 500, "--threads", 1]
-REFUSAL = "has cluster version 5, and this release supports at most 4"
+REFUSAL = "has cluster version 6, and this release supports at most 5"
 
 
 @contextlib.contextmanager
@@ -62,8 +62,8 @@ def test_upgrade_rollback_and_refusal_of_old_release(tmp_path):
         # Every server has run the new release, one of them as the leader, and returns to the old one.
         replace_binary(cluster, cluster.servers, NEXT_BINARY)
         status = cluster.get_status()
-        assert status["cluster_version"] == 4
-        assert {server["max_cluster_version"] for server in status["nodes"] + status["tables"]} == {5}
+        assert status["cluster_version"] == 5
+        assert {server["max_cluster_version"] for server in status["nodes"] + status["tables"]} == {6}
         replace_binary(cluster, cluster.servers, BINARY)
 
         replace_binary(cluster, cluster.servers, NEXT_BINARY)
@@ -72,11 +72,11 @@ def test_upgrade_rollback_and_refusal_of_old_release(tmp_path):
         for server in examples:
             replace_binary(cluster, [server], BINARY)
             result = run_upgrade(cluster)
-            assert result.returncode == 2 and f"{server.address} supports at most cluster version 4" in result.stderr
+            assert result.returncode == 2 and f"{server.address} supports at most cluster version 5" in result.stderr
             replace_binary(cluster, [server], NEXT_BINARY)
 
-        assert json.loads(run_upgrade(cluster).stdout) == {"cluster_version": 5}
-        wait_until(lambda: cluster.get_status()["cluster_version"] == 5, "the new cluster version")
+        assert json.loads(run_upgrade(cluster).stdout) == {"cluster_version": 6}
+        wait_until(lambda: cluster.get_status()["cluster_version"] == 6, "the new cluster version")
 
         for server in examples:
             server.stop_process()
@@ -99,7 +99,7 @@ def test_change_feed_and_archive_of_old_release_continue_after_upgrade(tmp_path)
                 server.argv[0] = str(NEXT_BINARY)
                 server.start_if_stopped()
                 cluster.wait_until_healthy(needs_history=False)
-            assert json.loads(run_upgrade(cluster).stdout) == {"cluster_version": 5}
+            assert json.loads(run_upgrade(cluster).stdout) == {"cluster_version": 6}
             transaction = db.begin()
             transaction.set(b"key", b"after")
             version = transaction.commit()

@@ -88,7 +88,7 @@ def test_cluster_version_can_be_raised(expected, tmp_path):
         for table in cluster.tables:
             table.stop_process()
     with open_cluster(tmp_path, base_port) as cluster:
-        assert cluster.wait_until_healthy()["cluster_version"] == 4
+        assert cluster.wait_until_healthy()["cluster_version"] == 5
         check_cluster(cluster, expected)
 
 

@@ -26,7 +26,7 @@ struct ClusterOptions {
   int spare_table_count = 0;
   int node_count = 3;
   int zone_count = 0;  // Table server i and node i are in "zone-{i % zone_count}". 0: no server has a zone.
-  ClusterVersion cluster_version = kClusterVersion4;
+  ClusterVersion cluster_version = kClusterVersion5;
   TableOptions table;
   SimulatedNodeOptions node;
   MemoryRowStoreOptions rows;
@@ -46,7 +46,7 @@ struct SeedFocus {
   bool has_zone_faults = false;
   bool has_owner_leases = false;  // Only this focus adds them.
   bool has_imports = false;       // Only this focus adds them.
-  ClusterVersion cluster_version = kClusterVersion4;
+  ClusterVersion cluster_version = kClusterVersion5;
 };
 
 // The production defaults, with small segments and a light workload.

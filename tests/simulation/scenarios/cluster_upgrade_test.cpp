@@ -6,7 +6,7 @@
 namespace tillerkv::simulation {
 namespace {
 
-constexpr ClusterVersion kNextVersion = kClusterVersion4 + 1;
+constexpr ClusterVersion kNextVersion = kClusterVersion5 + 1;
 
 bool has_record_of_next_version(const SimulatedFrame& frame) {
   return has_records(frame) &&
