@@ -3,8 +3,7 @@
 #include <variant>
 
 #include "common/result.h"
-#include "leader/pipeline/pending_request.h"
-#include "protocol/commit_encoding.h"
+#include "leader/pipeline/request_decoder.h"
 #include "wire.pb.h"
 
 namespace tillerkv {
@@ -21,10 +20,7 @@ class PeerCodec {
   const proto::Message& encode_message(Output& output);
 
  private:
-  Result<PendingRequest> decode_request(std::string_view encoded);
-
-  CommitDecoder decoder_;
-  RequestPacker packer_;
+  RequestDecoder decoder_;
   // Reused for the replies without other fields, which then allocate nothing.
   proto::Message plain_reply_;
   proto::Message detailed_reply_;
