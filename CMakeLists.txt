@@ -25,7 +25,7 @@ set(directories proto src/common src/runtime src/protocol src/client)
 if(PROJECT_IS_TOP_LEVEL)
   enable_testing()
   find_package(GTest CONFIG REQUIRED)
-  list(APPEND directories src/store src/leader src/table src/node src/import src/archive src/backup src/monitoring src/checker bench src/cli
+  list(APPEND directories src/store src/leader src/table src/node src/import src/archive src/restore src/monitoring src/checker bench src/cli
        bindings tests/support tests/unit tests/model tests/simulation tests/fuzz tests/conformance packaging
        tests/cluster tests/compatibility examples/trade)
 else()

@@ -2,7 +2,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(tillerkv_cli STATIC ${sources})
 tillerkv_use_precompiled_headers(tillerkv_cli tillerkv_library_headers)
-target_link_libraries(tillerkv_cli PUBLIC tillerkv_node tillerkv_table tillerkv_rows tillerkv_client tillerkv_backup
+target_link_libraries(tillerkv_cli PUBLIC tillerkv_node tillerkv_table tillerkv_rows tillerkv_client tillerkv_restore
                       tillerkv_monitoring tillerkv_workload tillerkv_runtime)
 
 add_library(tillerkv_main OBJECT main.cpp)

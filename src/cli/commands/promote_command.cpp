@@ -1,8 +1,8 @@
 #include "archive/timestamps.h"
-#include "backup/standby_cluster.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/transfer_options.h"
 #include "cli/support/text.h"
+#include "restore/standby_cluster.h"
 
 namespace tillerkv::cli {
 namespace {

@@ -1,7 +1,5 @@
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
-#include "backup/archive_follower.h"
-#include "backup/lost_shard_restore.h"
 #include "cli/admin/cluster_state.h"
 #include "cli/admin/query_set.h"
 #include "cli/commands/commands.h"
@@ -10,6 +8,8 @@
 #include "cli/support/local_path.h"
 #include "cli/support/text.h"
 #include "import/archive_wait.h"
+#include "restore/archive_follower.h"
+#include "restore/lost_shard_restore.h"
 
 namespace tillerkv::cli {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
-#include "backup/row_import.h"
 #include "cli/support/text.h"
 #include "common/keys.h"
 #include "import/import.h"
+#include "restore/row_import.h"
 
 namespace tillerkv::cli {
 namespace {

@@ -1,8 +1,8 @@
 // What `restore --prefix` shows and asks before it changes rows.
 #pragma once
 
-#include "backup/prefix_restore.h"
 #include "cli/support/output.h"
+#include "restore/prefix_restore.h"
 
 namespace tillerkv::cli {
 

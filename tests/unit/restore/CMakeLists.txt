@@ -1,1 +1,1 @@
-tillerkv_add_test(restore tillerkv_backup)
+tillerkv_add_test(restore tillerkv_restore)

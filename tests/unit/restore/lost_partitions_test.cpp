@@ -1,4 +1,4 @@
-#include "backup/row_import.h"
+#include "restore/row_import.h"
 #include "tests/unit/archive/archive_fixture.h"
 
 namespace tillerkv {

@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "backup/mutation_overlay.h"
-#include "backup/system_rows.h"
 #include "common/restore_state.h"
 #include "protocol/ownership_rows.h"
+#include "restore/mutation_overlay.h"
+#include "restore/system_rows.h"
 
 namespace tillerkv {
 namespace {

@@ -1,10 +1,10 @@
-#include "backup/standby_cluster.h"
+#include "restore/standby_cluster.h"
 
 #include <thread>
 
-#include "backup/skipped_ranges.h"
-#include "backup/system_rows.h"
 #include "protocol/restore_state.h"
+#include "restore/skipped_ranges.h"
+#include "restore/system_rows.h"
 
 namespace tillerkv {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "backup/row_import.h"
 #include "protocol/operations.h"
+#include "restore/row_import.h"
 
 namespace tillerkv {
 

@@ -1,4 +1,4 @@
-#include "backup/prefix_restore.h"
+#include "restore/prefix_restore.h"
 
 #include <ranges>
 

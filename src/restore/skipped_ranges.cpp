@@ -1,4 +1,4 @@
-#include "backup/skipped_ranges.h"
+#include "restore/skipped_ranges.h"
 
 #include <algorithm>
 

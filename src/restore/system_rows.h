@@ -4,9 +4,9 @@
 #include <atomic>
 #include <map>
 
-#include "backup/row_import.h"
 #include "protocol/operations.h"
 #include "protocol/sequences.h"
+#include "restore/row_import.h"
 
 namespace tillerkv {
 

@@ -1,4 +1,4 @@
-#include "backup/later_commits.h"
+#include "restore/later_commits.h"
 
 #include <numeric>
 

@@ -1,7 +1,7 @@
 // The commits that a prefix restore would undo only in part, such as trades.
 #pragma once
 
-#include "backup/later_commits.h"
+#include "restore/later_commits.h"
 
 namespace tillerkv {
 

@@ -1,7 +1,7 @@
 // The position of a standby cluster in its archive, and its promotion. Both need the admin role.
 #pragma once
 
-#include "backup/restore.h"
+#include "restore/restore.h"
 
 namespace tillerkv {
 

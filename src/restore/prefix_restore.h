@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "backup/crossing_commits.h"
-#include "backup/restore.h"
+#include "restore/crossing_commits.h"
+#include "restore/restore.h"
 
 namespace tillerkv {
 

@@ -1,12 +1,12 @@
-#include "backup/lost_shard_restore.h"
+#include "restore/lost_shard_restore.h"
 
 #include <xxhash.h>
 
-#include "backup/later_commits.h"
-#include "backup/mutation_overlay.h"
-#include "backup/prefix_restore.h"
 #include "client/feed/log_page.h"
 #include "protocol/published_parts.h"
+#include "restore/later_commits.h"
+#include "restore/mutation_overlay.h"
+#include "restore/prefix_restore.h"
 
 namespace tillerkv {
 namespace {

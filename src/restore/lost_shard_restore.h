@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/history.h"
-#include "backup/restore.h"
+#include "restore/restore.h"
 
 namespace tillerkv {
 

@@ -1,7 +1,7 @@
 // Keeps a standby cluster equal to the newest version of a continuous archive.
 #pragma once
 
-#include "backup/standby_cluster.h"
+#include "restore/standby_cluster.h"
 
 namespace tillerkv {
 

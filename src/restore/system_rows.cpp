@@ -1,4 +1,4 @@
-#include "backup/system_rows.h"
+#include "restore/system_rows.h"
 
 #include <random>
 

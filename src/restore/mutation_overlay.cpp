@@ -1,4 +1,4 @@
-#include "backup/mutation_overlay.h"
+#include "restore/mutation_overlay.h"
 
 namespace tillerkv {
 namespace {

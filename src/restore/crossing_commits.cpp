@@ -1,4 +1,4 @@
-#include "backup/crossing_commits.h"
+#include "restore/crossing_commits.h"
 
 #include "client/feed/log_page.h"
 

@@ -1,14 +1,14 @@
-#include "backup/archive_follower.h"
+#include "restore/archive_follower.h"
 
 #include <deque>
 #include <thread>
 
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
-#include "backup/lost_shard_restore.h"
-#include "backup/skipped_ranges.h"
-#include "backup/system_rows.h"
 #include "client/error_classes.h"
+#include "restore/lost_shard_restore.h"
+#include "restore/skipped_ranges.h"
+#include "restore/system_rows.h"
 
 namespace tillerkv {
 namespace {

@@ -1,4 +1,4 @@
-#include "backup/restore.h"
+#include "restore/restore.h"
 
 #include <xxhash.h>
 
@@ -7,10 +7,10 @@
 
 #include "archive/history.h"
 #include "archive/manifest.h"
-#include "backup/system_rows.h"
 #include "common/bytes.h"
 #include "protocol/published_parts.h"
 #include "protocol/restore_state.h"
+#include "restore/system_rows.h"
 
 namespace tillerkv {
 namespace {

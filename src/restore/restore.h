@@ -1,9 +1,9 @@
 // Loads a backup into an empty cluster. See docs/restore.md.
 #pragma once
 
-#include "backup/row_import.h"
 #include "client.pb.h"
 #include "common/restore_state.h"
+#include "restore/row_import.h"
 
 namespace tillerkv {
 

@@ -1,1 +1,0 @@
-tillerkv_add_library(backup tillerkv_archive tillerkv_import tillerkv_leader)

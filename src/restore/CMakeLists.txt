@@ -1,0 +1,1 @@
+tillerkv_add_library(restore tillerkv_archive tillerkv_import tillerkv_leader)
