@@ -20,6 +20,8 @@ void add_data_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--actors", options.actor_count, "Number of actors")->check(CLI::Range(2, 1'000'000'000));
   command.add_option("--cold-bytes-per-actor", options.cold_bytes_per_actor,
                      "Size of each actor's archive, rounded up to rows of 4 KiB");
+  command.add_option("--values", options.values, "Contents of the state and archive rows; only json is compressible")
+      ->check(CLI::IsMember({"random", "json"}));
   auto* load_only = command.add_flag("--load-only", options.is_load_only, "Load the data and exit");
   command.add_flag("--key-order", options.loads_in_key_order, "Load the actors in key order, as a restore does");
   auto* skip = command.add_flag("--skip-verification", options.skips_verification, "Do not verify after the run");

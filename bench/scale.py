@@ -174,6 +174,7 @@ class ScaleTest:
 
     def run_plan(self, plan: Plan) -> None:
         data_options = ["--actors", plan.actor_count, "--cold-bytes-per-actor", plan.cold_bytes_per_actor]
+        data_options += ["--values", self.options.values]
         bulk_options = [*data_options, "--threads", BULK_THREAD_COUNT]
         steps = self.options.steps
         if "start" in steps:
@@ -218,6 +219,7 @@ def main() -> None:
     overrides = ("actor_count", "cold_bytes_per_actor", "rate")
     for name in overrides:
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, help="replaces the plan's value")
+    parser.add_argument("--values", choices=["random", "json"], default="random", help="as in tillerkv bench")
     parser.add_argument("--time-scale", type=float, default=1, help="factor for the duration of each phase")
     parser.add_argument("--opening-time", type=float, default=20, help="seconds in which a phase's sessions open")
     parser.add_argument("--steps", nargs="+", help="of start, load, the plan's phases and verify; by default all")

@@ -20,15 +20,15 @@ void draw_state_indexes(Action& action, Random& random) {
 
 }  // namespace
 
-Action draw_state_update(ActorId actor, Random& random) {
-  Action action{.actor = actor, .value_seed = random.draw_bits()};
+Action draw_state_update(ActorId actor, const DataSet& data_set, Random& random) {
+  Action action{.actor = actor, .value_kind = data_set.value_kind, .value_seed = random.draw_bits()};
   draw_state_counts(action, random);
   draw_state_indexes(action, random);
   return action;
 }
 
 Action draw_action(ActorId actor, const DataSet& data_set, const ActorDistribution& all_actors, Random& random) {
-  Action action{.actor = actor, .value_seed = random.draw_bits()};
+  Action action{.actor = actor, .value_kind = data_set.value_kind, .value_seed = random.draw_bits()};
   const std::uint32_t percentile = random.draw_integer(0, 99);
   if (percentile < 65) {
     draw_state_counts(action, random);

@@ -21,11 +21,12 @@ struct Action {
   std::uint32_t state_read_count = 0;
   std::uint32_t state_write_count = 0;
   std::optional<std::uint32_t> archive_index;
+  ValueKind value_kind = ValueKind::random;
   std::uint64_t value_seed = 0;
   std::uint64_t checksum_change = 0;  // An output of the latest attempt.
 };
 
-Action draw_state_update(ActorId actor, Random& random);
+Action draw_state_update(ActorId actor, const DataSet& data_set, Random& random);
 // Requires at least two actors. `all_actors` is the distribution of trade partners.
 Action draw_action(ActorId actor, const DataSet& data_set, const ActorDistribution& all_actors, Random& random);
 

@@ -1,5 +1,6 @@
 #include "bench/arcade/action_execution.h"
 
+#include "bench/arcade/values.h"
 #include "common/result.h"
 
 namespace tillerkv::bench {
@@ -30,7 +31,7 @@ Result<void> write_state(const Transaction& transaction, const Action& action, c
   for (std::uint32_t index = 0; index < action.state_write_count; ++index) {
     const std::optional<std::string>& previous = rows.values[index];
     std::string value = encode_integer(previous ? decode_integer(*previous) + 1 : 1);
-    random.append_bytes(value, random.draw_integer(56, 248));
+    append_value(value, action.value_kind, random.draw_integer(56, 248), random);
     RETURN_IF_ERROR(transaction.set(make_state_key(action.actor, action.state_indexes[index]), value));
   }
   return {};

@@ -7,6 +7,7 @@
 #include "bench/arcade/loader.h"
 #include "bench/arcade/parallel.h"
 #include "bench/arcade/random.h"
+#include "bench/arcade/values.h"
 #include "common/result.h"
 #include "import/import.h"
 #include "protocol/rows.h"
@@ -30,27 +31,30 @@ std::string make_row_key(const DataSet& data_set, std::uint64_t row) {
   return make_archive_key(row / data_set.archive_rows_per_actor, row % data_set.archive_rows_per_actor);
 }
 
+void append_row_value(std::string& output, const DataSet& data_set, std::uint64_t row) {
+  const std::uint64_t batch_offset =
+      row % (std::uint64_t{kActorsPerGuild} * data_set.archive_rows_per_actor) % kRowsPerBatch;
+  Random random(~(row - batch_offset), batch_offset * kArchiveRowBytes / sizeof(std::uint64_t));
+  append_value(output, data_set.value_kind, kArchiveRowBytes, random);
+}
+
 std::vector<KeyValue> generate_batch(const DataSet& data_set, std::uint64_t begin, std::uint64_t end) {
-  Random random(~begin);
   std::vector<KeyValue> rows;
   for (std::uint64_t row = begin; row < end; ++row) {
     rows.push_back({make_row_key(data_set, row), ""});
-    random.append_bytes(rows.back().value, kArchiveRowBytes);
+    append_row_value(rows.back().value, data_set, row);
   }
   return rows;
 }
 
 // Returns the packed rows [begin, end).
 std::string generate_sorted_run(const DataSet& data_set, std::uint64_t begin, std::uint64_t end) {
-  const std::uint64_t rows_per_guild = std::uint64_t{kActorsPerGuild} * data_set.archive_rows_per_actor;
   std::string rows;
   rows.reserve(kMaxStagedFileBytes);
   for (std::uint64_t row = begin; row < end; ++row) {
-    const std::uint64_t batch_offset = row % rows_per_guild % kRowsPerBatch;
     append_string(rows, make_row_key(data_set, row));
     append_varint(rows, kArchiveRowBytes);
-    Random(~(row - batch_offset), batch_offset * kArchiveRowBytes / sizeof(std::uint64_t))
-        .append_bytes(rows, kArchiveRowBytes);
+    append_row_value(rows, data_set, row);
   }
   return rows;
 }

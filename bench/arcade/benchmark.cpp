@@ -69,6 +69,7 @@ class Benchmark {
       if (!options_.is_load_only) RETURN_IF_ERROR(measure_traffic());
     }
     report_["actors"] = options_.actor_count;
+    report_["values"] = options_.values;
     report_["verified"] = is_verified_ ? Json(*is_verified_) : Json();
     report_["failures"] = failures_;
     return report_;

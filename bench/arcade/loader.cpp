@@ -71,8 +71,9 @@ Future<void> load_guild(Database client, DataSet data_set, std::uint32_t guild) 
 }
 
 Result<void> check_data_set(const Database& client, const DataSet& data_set, bool may_create) {
-  const std::string expected = fmt::format("format 1, --actors {} --cold-bytes-per-actor {}", data_set.actor_count,
-                                           data_set.archive_rows_per_actor * kArchiveRowBytes);
+  const std::string expected = fmt::format("format 1, --actors {} --cold-bytes-per-actor {}{}", data_set.actor_count,
+                                           data_set.archive_rows_per_actor * kArchiveRowBytes,
+                                           data_set.value_kind == ValueKind::json ? " --values json" : "");
   return client.run([&](Transaction& transaction) -> Result<void> {
     const auto stored = transaction.get(kDataSetKey).wait();
     if (!stored) return std::unexpected(stored.error());

@@ -17,6 +17,7 @@ struct BenchOptions {
   std::string workload = "arcade";
   std::uint32_t actor_count = 2'000'000;
   std::uint32_t cold_bytes_per_actor = 0;
+  std::string values = "random";
   bool is_load_only = false;
   bool loads_in_key_order = false;
   bool is_verify_only = false;
@@ -50,7 +51,8 @@ struct BenchOptions {
   std::vector<int> server_pids;
 
   DataSet get_data_set() const {
-    return {actor_count, static_cast<std::uint32_t>((cold_bytes_per_actor + kArchiveRowBytes - 1) / kArchiveRowBytes)};
+    return {actor_count, static_cast<std::uint32_t>((cold_bytes_per_actor + kArchiveRowBytes - 1) / kArchiveRowBytes),
+            values == "json" ? ValueKind::json : ValueKind::random};
   }
 
   // The actors with lower IDs act.

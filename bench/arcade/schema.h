@@ -23,9 +23,13 @@ inline constexpr std::size_t kItemBytes = 64;
 inline constexpr std::size_t kArchiveRowBytes = 4096;
 inline constexpr std::size_t kIdDigitCount = 8;
 
+// The contents of the state and archive rows.
+enum class ValueKind { random, json };
+
 struct DataSet {
   std::uint32_t actor_count = 0;
   std::uint32_t archive_rows_per_actor = 0;
+  ValueKind value_kind = ValueKind::random;
 
   bool operator==(const DataSet&) const = default;
 };

@@ -28,7 +28,7 @@ Future<void> Worker::run_actor(ActorId actor, std::optional<Session> opened_sess
       opened = co_await replace_session(actor, std::exchange(opened_session, {}));
     const std::optional<Instant> arrival = take_arrival(actor);
     if (!arrival) break;
-    const Action action = options_.has_single_actor ? draw_state_update(actor, action_random_)
+    const Action action = options_.has_single_actor ? draw_state_update(actor, data_set_, action_random_)
                                                     : draw_action(actor, data_set_, all_actors_, action_random_);
     if (!opened) {
       record_action(action, *arrival, std::unexpected(opened.error()));

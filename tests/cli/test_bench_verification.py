@@ -41,11 +41,23 @@ def test_wallet_that_is_missing_in_snapshot_fails_run(disposable_cluster, loaded
     assert "the wallet of actor" in failure
 
 
-def test_each_wrong_archive_row_fails_verification(disposable_cluster):
-    def verify_data():
-        return run_bench(disposable_cluster, "--cold-bytes-per-actor", 5 * 4096, "--verify-only")
+def test_json_values_fill_state_and_archive_rows(disposable_cluster):
+    options = ["--cold-bytes-per-actor", 4096, "--values", "json", "--rate", "200", "--duration", "1"]
+    assert run_bench(disposable_cluster, *options) == []
+    with tillerkv.connect(disposable_cluster.addresses) as database:
+        rows = database.snapshot().get_range(b"actor/", b"actor0")
+    assert len([json.loads(value) for key, value in rows if b"/archive/" in key]) == 20
+    assert [json.loads(value[8:]) for key, value in rows if b"/state/" in key]
 
-    assert run_bench(disposable_cluster, "--cold-bytes-per-actor", 5 * 4096, "--load-only") == []
+
+@pytest.mark.parametrize("values", ["random", "json"])
+def test_each_wrong_archive_row_fails_verification(disposable_cluster, values):
+    data_options = ["--cold-bytes-per-actor", 5 * 4096, "--values", values]
+
+    def verify_data():
+        return run_bench(disposable_cluster, *data_options, "--verify-only")
+
+    assert run_bench(disposable_cluster, *data_options, "--load-only") == []
     assert verify_data() == []
     changes = [
         lambda tx: tx.clear(b"actor/00000013/archive/00000004"),

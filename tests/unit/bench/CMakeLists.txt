@@ -1,1 +1,1 @@
-tillerkv_add_test(bench tillerkv_arcade)
+tillerkv_add_test(bench tillerkv_arcade lz4)
