@@ -34,6 +34,7 @@ enum class ErrorCode : std::uint32_t {
   session_fenced = 23,
   session_owned = 24,  // Another live owner lease owns the client ID.
   lease_ended = 25,
+  not_owner = 26,  // The actor host does not own the actor. The call has not taken effect and cannot. Never sent.
 
   invalid_argument = 30,
   too_large = 31,
@@ -79,7 +80,7 @@ struct Error {
   // conflict: the read range [conflict_begin, conflict_end) that was overwritten.
   std::string conflict_begin;
   std::string conflict_end;
-  // session_owned: the lease that owns the client ID.
+  // session_owned: the lease that owns the client ID. not_owner: the probable host of the actor, or null.
   std::shared_ptr<const LeaseRecord> owner;
 };
 

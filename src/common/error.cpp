@@ -38,6 +38,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "session_owned";
     case ErrorCode::lease_ended:
       return "lease_ended";
+    case ErrorCode::not_owner:
+      return "not_owner";
     case ErrorCode::invalid_argument:
       return "invalid_argument";
     case ErrorCode::too_large:
