@@ -34,7 +34,9 @@ enum class Service : std::uint8_t {
   follower = 7,
   staging = 8,
   repair = 9,
-  feed = 10
+  feed = 10,
+  proxy = 11,
+  proxied = 12
 };
 
 // What an outgoing connection waits for. The handshake timeout of the host bounds all of it.
