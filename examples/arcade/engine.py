@@ -1,4 +1,4 @@
-"""One of the game's engines. Usage: engine.py ADDRESSES NAME
+"""One of the game's engines. Usage: engine.py ADDRESSES NAME [LEASE_TTL]
 
 It prints its address. A request is a line `PLAYER NUMBER COMMAND`, and each player's numbers ascend.
 After the reply `retry` or a lost connection, the player looks up its engine again and repeats the request.
@@ -17,7 +17,7 @@ import tillerkv
 import tillerkv.aio
 from tillerkv.aio import Database, OwnerLease, Session
 
-LEASE_TTL = 0.5
+DEFAULT_LEASE_TTL = 0.5
 LEASE_PREFIX = b"arcade/"
 RETRY_DELAY = 0.05
 
@@ -114,11 +114,11 @@ class Engine:
                 await writer.drain()
 
 
-async def run_engine(addresses: str, name: str) -> None:
+async def run_engine(addresses: str, name: str, lease_ttl: float = DEFAULT_LEASE_TTL) -> None:
     listener = socket.create_server(("127.0.0.1", 0))
     address = "{}:{}".format(*listener.getsockname())
     async with tillerkv.aio.connect(addresses) as db:
-        lease = await db.open_lease(LEASE_PREFIX + name.encode(), ttl=LEASE_TTL, value=address.encode())
+        lease = await db.open_lease(LEASE_PREFIX + name.encode(), ttl=lease_ttl, value=address.encode())
         try:
             async with asyncio.TaskGroup() as tasks:
                 engine = Engine(db, lease, tasks)
@@ -133,6 +133,6 @@ async def run_engine(addresses: str, name: str) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 3:
-        sys.exit("Usage: engine.py ADDRESSES NAME")
-    asyncio.run(run_engine(sys.argv[1], sys.argv[2]))
+    if len(sys.argv) not in (3, 4):
+        sys.exit("Usage: engine.py ADDRESSES NAME [LEASE_TTL]")
+    asyncio.run(run_engine(sys.argv[1], sys.argv[2], *map(float, sys.argv[3:])))

@@ -77,6 +77,9 @@ def test_damaged_files_are_rebuilt(cluster, damage_file):
                 damage_file(path)
             table.start_if_stopped()
             cluster.wait_for_replicas()
+    # A replica finds a damaged block only when it reads it, and it needs the other replicas for the repair.
+    wait_until(lambda: cluster.run_command("scrub").returncode == 0, "a complete scrub")
+    cluster.wait_for_replicas()
     cluster.check_replica_rows(table)
     cluster.check_recovery()
 

@@ -6,6 +6,8 @@ import subprocess
 import pytest
 from process_support import ROOT
 
+pytestmark = pytest.mark.compiler
+
 PROJECT_TEXT = f"""
 cmake_minimum_required(VERSION 3.25)
 project(program LANGUAGES CXX)

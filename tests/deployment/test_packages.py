@@ -11,6 +11,8 @@ import pytest
 from process_support import PACKAGES_DIRECTORY, ROOT, find_base_port
 from local_cluster import start_cluster
 
+pytestmark = pytest.mark.compiler
+
 TRADE_OUTPUT = "sold\ntrade/alice/gold 30\ntrade/bob/gold 70\ntrade/bob/sword +3\n"
 
 
@@ -54,7 +56,7 @@ def example_directory(tmp_path):
 def build_example(directory, *options):
     run_command("cmake", "-S", directory, "-B", directory / "build", "-GNinja", "-DCMAKE_CXX_COMPILER=g++", *options)
     job_count = run_command("bash", "-c", "source scripts/setup.sh && get_job_count", cwd=ROOT)
-    run_command("nice", "-n", 19, "cmake", "--build", directory / "build", "--parallel", job_count.strip())
+    run_command("cmake", "--build", directory / "build", "--parallel", job_count.strip())
     return directory / "build/trade"
 
 

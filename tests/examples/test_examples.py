@@ -39,8 +39,8 @@ def test_trade_survives_the_loss_of_the_leader(disposable_cluster):
 class ArcadeEngine:
     request_numbers = itertools.count()
 
-    def __init__(self, addresses, name, cleanup):
-        self.process = cleanup.enter_context(start_example("arcade/engine.py", addresses, name))
+    def __init__(self, addresses, name, lease_ttl, cleanup):
+        self.process = cleanup.enter_context(start_example("arcade/engine.py", addresses, name, str(lease_ttl)))
         cleanup.callback(self.process.kill)
         connection = cleanup.enter_context(
             socket.create_connection(self.process.stdout.readline().strip().split(":"), timeout=120)
@@ -59,7 +59,8 @@ class ArcadeEngine:
 @pytest.fixture
 def start_engine(db, shared_cluster):
     with contextlib.ExitStack() as cleanup:
-        yield lambda name="north": ArcadeEngine(shared_cluster.addresses, name, cleanup)
+        # Only an engine whose lease must expire needs a TTL that a stall of the machine could exceed.
+        yield lambda name="north", lease_ttl=60: ArcadeEngine(shared_cluster.addresses, name, lease_ttl, cleanup)
     # The engines of the next test would take these actors over.
     for lease in db.list_leases():
         if lease.name.startswith(b"arcade/"):
@@ -82,7 +83,7 @@ def test_arcade_survives_the_loss_of_every_engine_and_of_the_leader(disposable_c
 
 
 def test_paused_arcade_engine_cannot_duplicate_an_item(db, start_engine):
-    old, new = start_engine("north"), start_engine("south")
+    new, old = start_engine("south"), start_engine("north", lease_ttl=0.5)
     assert (old.call("alice", "mint sword"), new.call("alice", "list")) == ("ok", "retry")
     old.process.send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, old.process.pid, os.WSTOPPED)
