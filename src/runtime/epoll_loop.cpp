@@ -84,6 +84,24 @@ EpollLoop::EpollLoop(Connector& connector, Duration busy_poll_duration)
   }
 }
 
+Duration EpollLoop::get_cpu_time() const {
+  timespec time{};
+  CHECK(::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+void EpollLoop::record_socket_operation(std::size_t sent_bytes, std::size_t received_bytes) {
+  sent_bytes_.fetch_add(sent_bytes, std::memory_order_relaxed);
+  received_bytes_.fetch_add(received_bytes, std::memory_order_relaxed);
+  operation_count_.fetch_add(1, std::memory_order_relaxed);
+}
+
+void EpollLoop::add_traffic(Traffic& traffic) const {
+  traffic.sent_bytes += sent_bytes_.load(std::memory_order_relaxed);
+  traffic.received_bytes += received_bytes_.load(std::memory_order_relaxed);
+  traffic.operation_count += operation_count_.load(std::memory_order_relaxed);
+}
+
 void EpollLoop::post(Task task) {
   bool needs_wake = false;
   {

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <random>
@@ -13,6 +14,7 @@
 #include "runtime/descriptor.h"
 #include "runtime/event_loop.h"
 #include "runtime/frame_budget.h"
+#include "runtime/host.h"
 
 namespace tillerkv {
 
@@ -31,6 +33,7 @@ class EpollLoop final : public EventLoop {
   std::uint64_t get_unix_time_ms() const override {
     return to_milliseconds(std::chrono::system_clock::now().time_since_epoch());
   }
+  Duration get_cpu_time() const override;
   std::uint64_t draw_random() override { return random_generator_(); }
   void post(Task task) override;
   std::unique_ptr<Timer> create_timer(Task task) override;
@@ -44,12 +47,15 @@ class EpollLoop final : public EventLoop {
   void request_stop();
   // Destroys the posted tasks, and returns whether there were any. Requires that the loop is not running.
   bool discard_tasks();
+  // Adds this loop's totals to `traffic`. Thread-safe.
+  void add_traffic(Traffic& traffic) const;
 
   // For SocketConnection. `operation` is EPOLL_CTL_ADD or EPOLL_CTL_MOD; events are level-triggered.
   Result<void> watch_socket(int operation, const Descriptor& socket, std::uint32_t events, SocketConnection& owner);
   void unwatch_socket(const Descriptor& socket, const SocketConnection& owner);
   void schedule_flush(SocketConnection& connection) { flush_queue_.push_back(&connection); }
   void cancel_flush(SocketConnection& connection) { std::erase(flush_queue_, &connection); }
+  void record_socket_operation(std::size_t sent_bytes, std::size_t received_bytes);
   // Shared by all connections. Its size bounds the input that one connection contributes to an iteration.
   std::span<char> get_read_buffer() { return *read_buffer_; }
   // Shared likewise, and large enough for the plaintext of a full read buffer.
@@ -95,6 +101,10 @@ class EpollLoop final : public EventLoop {
   std::vector<const SocketConnection*> closed_connections_;
   // Guards the members above. The loop's thread holds it except while is_waiting_.
   std::mutex owner_mutex_;
+
+  std::atomic<std::uint64_t> sent_bytes_ = 0;
+  std::atomic<std::uint64_t> received_bytes_ = 0;
+  std::atomic<std::uint64_t> operation_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   std::vector<Task> posted_tasks_;

@@ -97,6 +97,8 @@ class EventLoop {
   virtual Instant get_time() const = 0;
   // The wall clock, which may be wrong and may jump. It only labels commits.
   virtual std::uint64_t get_unix_time_ms() const = 0;
+  // The CPU time that the loop's thread has used. Only that thread may call it. It costs a system call.
+  virtual Duration get_cpu_time() const = 0;
   virtual std::uint64_t draw_random() = 0;
   // Tasks posted by one thread run in order.
   virtual void post(Task task) = 0;

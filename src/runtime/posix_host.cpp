@@ -69,6 +69,12 @@ void PosixHost::add_acceptor(Service service, EventLoop& loop, Acceptor acceptor
   });
 }
 
+Traffic PosixHost::get_traffic() const {
+  Traffic traffic;
+  for (const NamedLoop& entry : loops_) entry.loop->add_traffic(traffic);
+  return traffic;
+}
+
 std::uint16_t PosixHost::get_listen_port() const { return connector_->get_listen_port(); }
 
 void PosixHost::start() {

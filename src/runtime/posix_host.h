@@ -27,6 +27,7 @@ class PosixHost final : public Host {
   EventLoop& create_loop(std::string_view name) override;
   void add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) override;
   FileSystem& get_file_system() override { return file_system_; }
+  Traffic get_traffic() const override;
   std::uint16_t get_listen_port() const;
 
   // The threads receive no asynchronous signals.

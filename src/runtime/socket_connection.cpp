@@ -111,6 +111,7 @@ void SocketConnection::read_input() {
     return close_with_error({.code = ErrorCode::unavailable, .message = reason});
   }
   received_bytes_ += read_bytes;
+  loop_.record_socket_operation(/*sent_bytes=*/0, read_bytes);
   const std::string_view input(buffer.data(), is_read_in_place ? 0 : read_bytes);
   if (!tls_) return deliver_frames(input);
   const Result<std::string_view> plaintext = tls_->decrypt_bytes(input, loop_.get_plaintext_buffer());
@@ -207,6 +208,7 @@ bool SocketConnection::write_buffer() {
       ::send(socket_.get_number(), output_.data() + written_bytes_, output_.size() - written_bytes_, MSG_NOSIGNAL);
   if (sent_bytes >= 0) {
     written_bytes_ += sent_bytes;
+    loop_.record_socket_operation(sent_bytes, /*received_bytes=*/0);
   } else if (errno != EAGAIN && errno != EINTR) {
     abort_output();
   }

@@ -29,6 +29,7 @@ class SimulatedHost : public Host {
   SimulatedLoop& create_loop(std::string_view name) override;
   void add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) override;
   FileSystem& get_file_system() override { return *file_system_; }
+  Traffic get_traffic() const override { return traffic_; }
 
   // Optional. Runs `construct_server` on a thread of its own, where file operations take time and a crash can
   // interrupt them. Other loops run and connections are accepted only after it has returned true.
@@ -61,6 +62,11 @@ class SimulatedHost : public Host {
   std::shared_ptr<Listener> select_listener(Service service);
   bool may_run(const SimulatedLoop& loop) const { return !is_paused_ && (!startup_loop_ || startup_loop_ == &loop); }
   const DelayDistribution& get_loop_delay() const { return loop_delay_; }
+  void record_socket_operation(std::size_t sent_bytes, std::size_t received_bytes) {
+    traffic_.sent_bytes += sent_bytes;
+    traffic_.received_bytes += received_bytes;
+    ++traffic_.operation_count;
+  }
   Instant get_clock_time() const;
   std::uint64_t get_unix_time_ms() const {
     return to_milliseconds(kInitialUnixTime + get_scheduler().get_time() + wall_clock_error_);
@@ -84,6 +90,7 @@ class SimulatedHost : public Host {
   Duration clock_base_time_;
   double clock_rate_ = 1;
   Duration wall_clock_error_{};
+  Traffic traffic_;
   bool is_paused_ = false;
   bool is_crashed_ = false;
 };

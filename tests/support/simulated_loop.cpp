@@ -97,6 +97,13 @@ void SimulatedLoop::stall_for(Duration duration) {
   busy_until_ = std::max(busy_until_, scheduler_.get_time() + duration);
 }
 
+void SimulatedLoop::post_computation(Duration duration) {
+  post([this, duration] {
+    block_running_loop(duration);
+    cpu_time_ += duration;
+  });
+}
+
 void SimulatedLoop::deliver_input(Task task) {
   ready_tasks_.push_back(std::move(task));
   if (!is_wakeup_scheduled_ && !is_in_iteration_) wake_up();

@@ -28,6 +28,7 @@ class SimulatedLoop : public EventLoop, public std::enable_shared_from_this<Simu
 
   Instant get_time() const override;
   std::uint64_t get_unix_time_ms() const override;
+  Duration get_cpu_time() const override { return cpu_time_; }
   std::uint64_t draw_random() override { return scheduler_.get_random().draw_bits(); }
   void post(Task task) override;
   std::unique_ptr<Timer> create_timer(Task task) override;
@@ -37,6 +38,8 @@ class SimulatedLoop : public EventLoop, public std::enable_shared_from_this<Simu
   const std::string& get_name() const { return name_; }
   // Starts no iteration for `duration`.
   void stall_for(Duration duration);
+  // Posts a task that computes for `duration`. No other time counts as CPU time.
+  void post_computation(Duration duration);
 
   // The remaining methods are for the simulated host and network.
 
@@ -78,6 +81,7 @@ class SimulatedLoop : public EventLoop, public std::enable_shared_from_this<Simu
   std::vector<Task> running_tasks_;
   std::vector<std::shared_ptr<TimerState>> timers_;
   Duration busy_until_{};
+  Duration cpu_time_{};
   bool is_wakeup_scheduled_ = false;
   bool is_in_iteration_ = false;
   bool is_stopped_ = false;

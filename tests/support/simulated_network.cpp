@@ -36,7 +36,8 @@ struct SimulatedNetwork::Machine {
   };
 
   Transfer enqueue_frame(const Machine& target, std::size_t frame_bytes, Duration now) {
-    const auto entry = limited_links.find(target.address);
+    auto entry = limited_links.find(target.address);
+    if (entry == limited_links.end() && &target != this) entry = limited_links.find("");
     if (entry == limited_links.end() || entry->second.bytes_per_second == 0) return {};
     LimitedLink& link = entry->second;
     const std::chrono::duration<double> transfer(static_cast<double>(frame_bytes) / link.bytes_per_second);
@@ -246,6 +247,7 @@ void SimulatedNetwork::write_output(const SocketPtr& socket) {
   const SocketPtr peer = socket->peer.lock();
   if (peer && socket->loop && !socket->is_reset && !socket->output.empty()) {
     const Duration latency = options_.latency.draw_delay(scheduler_.get_random());
+    socket->loop->get_host().record_socket_operation(socket->output_bytes, /*received_bytes=*/0);
     for (std::string& payload : socket->output) {
       // A status holds maps, whose entries Protocol Buffers encodes in a random order.
       const bool is_status =
@@ -386,6 +388,8 @@ void SimulatedNetwork::notify_reader(const SocketPtr& socket) {
 }
 
 void SimulatedNetwork::read_input(Socket& socket) {
+  SimulatedHost& host = SimulatedLoop::get_running_loop()->get_host();
+  const std::uint64_t earlier_bytes = socket.received_bytes;
   // A handler may block, and more input may arrive meanwhile.
   for (std::size_t index = 0; index < socket.input.size() && socket.handler; ++index) {
     const Segment segment = std::move(socket.input[index]);
@@ -399,6 +403,7 @@ void SimulatedNetwork::read_input(Socket& socket) {
       socket.handler->handle_frame(segment.payload);
     }
   }
+  host.record_socket_operation(/*sent_bytes=*/0, socket.received_bytes - earlier_bytes);
   socket.input.clear();
   socket.is_read_scheduled = false;
 }

@@ -69,6 +69,7 @@ class SimulatedNetwork {
   // Undoes the three calls above. None of them affects the connections of a host to itself.
   void heal_partitions();
   // The frames from `source_address` to `target_address` share one queue with this rate. 0 removes the limit.
+  // An empty `target_address` matches all other machines that have no limit of their own.
   void set_bandwidth(const std::string& source_address, const std::string& target_address, double bytes_per_second);
   // Resets each connection between the two addresses with `probability`; an empty `second_address` matches all.
   // With `is_half_open`, only the first address is told, and the other learns of it when it next sends.
