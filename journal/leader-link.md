@@ -93,3 +93,34 @@ On one idle 32-core machine, with 8 nodes and the mode forced by a switch, in th
 
 The peak there did not change beyond the noise. At 160,000 commits/s, a paused member stalled commits for 15.5, 17.9 and 18.2 ms.
 That stall and the hop are the price, so the threshold of 48 MB/s stays.
+
+## Why the relay did not hold under load
+
+At 207,000 commits/s on separate machines the leader sent 234 MB/s, or 2.5 copies. The simulator reproduces that with the log's rate, the windows and each machine's link at 1/30 of
+those at 300,000 commits/s, if each member stalls about three times a second, as those hosts do. Two rules took members out of the relay:
+
+- **A record that was 12 ms late counted as lost.** Each report cost a resend, 50 ms of three copies and 250 ms without that source. The copies filled the leader's link, the queues made further records late, and the state sustained itself.
+- **A member that was 512 KiB behind the commit point left the relay.** That is the window of a catch-up, and 4 ms of the log. The member then needed a copy of its own until it had caught up.
+
+The rule now is that **late is not lost**. A member reports a gap only after twice the lateness of the latest recent record that did arrive, from 12 to 100 ms. A record that arrives after its resend counts too.
+A member stays in the relay until it is a whole window of 8 MiB behind. A flush of over 1 MiB is relayed in parts, where it was sent three times.
+
+Cells are the leader's copies and the p99 in ms, in three seeds of 4 s. "Deposed" means that the leader under test lost its lease, so that its copies say nothing.
+
+| Longest stall | 20 ms | 40 ms | 80 ms |
+| --- | --- | --- | --- |
+| Before | 1.5 to 3.0; 556 to 1,446 | 2.9, 3.0, deposed; 1,114 to 1,354 | 2.1, deposed twice; 514 to 2,472 |
+| Only the larger window | 2.0, 3.0, deposed; 535 to 1,416 | 1.7 to 3.0; 890 to 1,437 | 1.9, 3.0, deposed; 553 to 1,442 |
+| Only the adaptive timeout | 1.07 to 1.16; 56 to 127 | 1.15 to 1.40; 59 to 149 | 1.8, deposed twice; 311 to 652 |
+| **Both** | **1.03; 23 to 33** | **1.03; 48 to 85** | 1.12 to 1.70; 213 to 677 |
+
+"Deposed" is inferred from too few copies for the latency; those runs were not traced.
+
+A wrong guess: timing a gap only from a request that came directly from the leader, which proves that no direct record is missing, changed nothing, and was not kept.
+
+**The price** is that a commit waits for a stalled source for as long as such stalls usually last, up to 100 ms instead of 16. Stalls of 80 ms, which cover a third of the time in this test, still cause resends.
+
+## At most 1,000 writes a second
+
+From 64 processes on, the leader flushes its log connections at most once a millisecond. Limiting only the batches, in `AppendWindow`, would have left the commit indexes and the confirmation rounds as packets of their own.
+A commit waits up to 1 ms longer. `LogRelayTest.LargeClusterGetsOneWritePerMillisecond` counts the writes.

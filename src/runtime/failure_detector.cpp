@@ -1,7 +1,6 @@
 #include "runtime/failure_detector.h"
 
 #include <algorithm>
-#include <cmath>
 #include <span>
 #include <utility>
 
@@ -38,18 +37,15 @@ FailureDetector::FailureDetector(EventLoop& loop, const Options& options, Handle
       options_(options),
       handlers_(std::move(handlers)),
       check_timer_(loop.create_timer([this] { check_peer(); })),
-      noise_time_(loop.get_time()) {}
-
-Duration FailureDetector::get_noise_timeout(Instant now) const {
-  return scale_duration(noise_timeout_, std::exp2(-to_seconds(now - noise_time_) / to_seconds(kNoiseHalfLife)));
-}
+      noise_timeout_(kNoiseHalfLife) {}
 
 Duration FailureDetector::get_timeout() const {
   if (round_trip_count_ == 0) return options_.max_timeout;
   // The load that lengthens the other round trips ends when the peer fails.
   const Duration cost = kRoundTripsPerReplacement * min_round_trip_ +
                         (handlers_.get_fixed_cost ? handlers_.get_fixed_cost() : Duration());
-  return std::min(std::max({options_.min_timeout, cost, get_noise_timeout(loop_.get_time())}), options_.max_timeout);
+  return std::min(std::max({options_.min_timeout, cost, noise_timeout_.get_maximum(loop_.get_time())}),
+                  options_.max_timeout);
 }
 
 Duration FailureDetector::get_probe_delay(Duration timeout) const {
@@ -120,8 +116,7 @@ void FailureDetector::record_silence(Duration silence, bool was_suspected, Insta
   const Duration noise_timeout = std::clamp(scale_duration(silence, kNoiseMargin),
                                             was_suspected ? scale_duration(timeout, kMinBackoff) : Duration(),
                                             scale_duration(timeout, was_suspected ? kMaxBackoff : kNoiseMargin));
-  noise_timeout_ = std::max(noise_timeout, get_noise_timeout(now));
-  noise_time_ = now;
+  noise_timeout_.add_sample(noise_timeout, now);
 }
 
 void FailureDetector::stop_monitoring() {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/decaying_maximum.h"
 #include "runtime/event_loop.h"
 
 namespace tillerkv {
@@ -79,7 +80,6 @@ class FailureDetector {
   void check_peer();
   void schedule_check(Instant time, Instant now);
   void record_silence(Duration silence, bool was_suspected, Instant now);
-  Duration get_noise_timeout(Instant now) const;
 
   EventLoop& loop_;
   Options options_;
@@ -100,8 +100,7 @@ class FailureDetector {
   std::size_t round_trip_count_ = 0;
   Duration round_trip_{};
   Duration min_round_trip_{};
-  Duration noise_timeout_{};  // As of noise_time_.
-  Instant noise_time_;
+  DecayingMaximum noise_timeout_;
 };
 
 }  // namespace tillerkv

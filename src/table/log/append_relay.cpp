@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kUnusedLinkLifetime = 20s;
 // For each link. One append may exceed it.
-constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20;
 
 }  // namespace
 

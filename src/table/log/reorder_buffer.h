@@ -1,20 +1,25 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 
+#include "common/decaying_maximum.h"
 #include "log.pb.h"
 #include "runtime/event_loop.h"
 
 namespace tillerkv {
 
 // Restores the order of one epoch's appends, which reach a log replica from the lease holder and from other replicas.
+//
+// A record is late from the arrival of a later request on. It counts as lost only once it is clearly later than any
+// recent record that did arrive. A resend for mere lateness would add load to the holder's link, and so make further
+// records late. See journal/leader-link.md.
 class ReorderBuffer {
  public:
-  // `report_gap` is called repeatedly while an append has waited too long for its predecessor. A delay that all paths
-  // share, such as a queue on the holder's link, is no gap.
+  // `report_gap` is called repeatedly while a record counts as lost.
   ReorderBuffer(EventLoop& loop, std::function<void()> report_gap);
 
   // Takes the records of `request`. Returns false if the buffer is full.
@@ -29,13 +34,22 @@ class ReorderBuffer {
     std::size_t bytes;
     Instant arrival_time;
   };
+  // A request that may have overtaken the records through `previous_index`.
+  struct Arrival {
+    std::uint64_t previous_index;
+    Instant time;
+  };
 
+  void record_lateness(const proto::AppendRequest& request, Instant now);
+  Duration get_gap_timeout(Instant now) const;
   void check_gap();
 
   EventLoop& loop_;
   std::function<void()> report_gap_;
   std::multimap<std::uint64_t, Append> appends_;  // By previous_index.
   std::size_t bytes_ = 0;
+  std::deque<Arrival> arrivals_;  // Ascending. Only the first can be older than the maximum gap timeout.
+  DecayingMaximum lateness_;
   std::unique_ptr<Timer> gap_timer_;
 };
 

@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -163,6 +164,72 @@ TEST_F(LogRelayTest, RelayStartsAlthoughItOvertakesLeadersOwnAppends) {
   EXPECT_EQ(count_leader_copies(1000), 1);
   EXPECT_EQ(probe_counts["append_refused"], 0);
   EXPECT_EQ(probe_counts["log_relay_lagged"], 0);
+}
+
+// The log's rate, the links and the windows are 1/30 of those at 300,000 commits/s.
+class LoadedLogRelayTest : public LogRelayTest {
+ protected:
+  static constexpr std::size_t kValueBytes = 4000;
+  static constexpr double kLinkBytesPerSecond = 9.3e6;
+  static constexpr Duration kDuration = 4s;
+
+  // Returns how often the leader sends each byte of the log, while each member stalls about three times in a second.
+  double measure_leader_copies(Duration max_stall) {
+    StoreOptions& store = options.node.store;
+    for (std::size_t* bytes : {&store.retained_log_bytes, &store.replica_window_bytes, &store.catch_up_window_bytes})
+      *bytes /= 30;
+    options.table.log.min_suspicion = 200ms;
+    start_load();
+    get_network().set_bandwidth(get_leader().address, "", kLinkBytesPerSecond);
+    for (const Machine& table : get_cluster().get_tables()) {
+      get_network().set_bandwidth(table.address, "", kLinkBytesPerSecond);
+    }
+    SimulatedScheduler& scheduler = get_network().get_scheduler();
+    for (Machine& table : get_cluster().get_tables()) {
+      SimulatedRandom& random = scheduler.get_random();
+      for (Duration time{}; (time += random.draw_duration(100ms, 500ms)) < 1s + kDuration;) {
+        scheduler.schedule_task(time, [&table] { table.host->set_paused(true); });
+        time += random.draw_logarithmic(max_stall / 8, max_stall);
+        scheduler.schedule_task(time, [&table] { table.host->set_paused(false); });
+      }
+    }
+    run_load(1s, kValueBytes);
+    const std::uint64_t epoch = get_monitor().get_leader_epoch();
+    run_load(kDuration, kValueBytes);
+    EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+    const double copy_count = static_cast<double>(sent_bytes_[get_leader().address]) /
+                              static_cast<double>(kDuration / kCommitInterval * kValueBytes);
+    run_for(1s);
+    return copy_count;
+  }
+};
+
+TEST_F(LoadedLogRelayTest, LeaderSendsOneCopyDespiteStallsOf20Milliseconds) {
+  EXPECT_LT(measure_leader_copies(20ms), 1.2);
+}
+
+TEST_F(LoadedLogRelayTest, LeaderSendsOneCopyDespiteStallsOf40Milliseconds) {
+  EXPECT_LT(measure_leader_copies(40ms), 1.2);
+}
+
+TEST_F(LogRelayTest, LargeClusterGetsOneWritePerMillisecond) {
+  options.node_count = 61;
+  options.node.leader.total_node_batch_count = 6100;
+  start_cluster(options, /*has_workload=*/false);
+  std::vector<Database> databases;
+  for (int index = 0; index < 8; ++index) databases.push_back(connect_client(get_follower(index)));
+  std::set<Duration> arrival_times;
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    if (frame.target_address == get_table(0).address && has_records(frame)) arrival_times.insert(get_time());
+    return false;
+  });
+  std::vector<Future<Version>> commits;
+  for (std::size_t index = 0; index < 2000; ++index, run_for(100us)) {
+    commits.push_back(set_value(databases[index % databases.size()], "row", "value"));
+  }
+  release_frames();
+  for (Future<Version>& commit : commits) require_value(wait_for(std::move(commit)));
+  EXPECT_THAT(arrival_times.size(), testing::AllOf(testing::Gt(100), testing::Le(201)));
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ void LogReplicator::record_append(std::size_t bytes) { has_new_large_record_ |= 
 void LogReplicator::flush_records() {
   // Each copy of a very large record takes milliseconds, so each gets its own iteration of the loop.
   if (std::exchange(has_new_large_record_, false)) return schedule_flush_();
-  if (relay_.is_load_high() && log_.is_established()) relay_records();
+  for (bool has_more = relay_.is_load_high() && log_.is_established(); has_more;) has_more = relay_records();
   flushed_index_ = log_.get_last().index;
   for (auto& [name, progress] : membership_.get_replicas()) {
     if (progress.is_matched && discovery_.find_replica(name) && send_records(name, progress)) {
@@ -73,12 +73,14 @@ bool LogReplicator::send_records(const std::string& name, ReplicaProgress& progr
 LogReplicator::Members LogReplicator::list_relay_members() const {
   Members members;
   const Instant now = loop_.get_time();
+  // A member that leaves the relay costs a further copy of the log, so the small catch-up window does not apply.
+  const std::size_t max_bytes = log_.get_uncommitted_bytes() + options_.replica_window_bytes;
   for (Member& member : membership_.get_replicas()) {
     auto& [name, progress] = member;
     if (progress.is_matched && progress.sent_index == flushed_index_ && !progress.catch_up &&
         now - progress.gap_time >= kDirectDuration && progress.durable_index >= log_.get_epoch_start().index &&
         discovery_.find_replica(name) && contains_name(membership_.get_topology()->log_members(), name) &&
-        progress.check_window(log_.get_uncommitted_bytes(), options_)) {
+        progress.unacknowledged_bytes < max_bytes) {
       members.push_back(&member);
     }
   }
@@ -94,19 +96,20 @@ const LogReplicator::Member* LogReplicator::select_source(const Members& members
   return nullptr;
 }
 
-void LogReplicator::relay_records() {
+bool LogReplicator::relay_records() {
   const Members members = list_relay_members();
-  const std::uint64_t last_index = log_.get_last().index;
+  if (members.size() < 2) return false;
+  // A source would take longer than the gap timeout to receive and relay a very large record, so it is sent directly.
+  std::uint64_t last_index = flushed_index_;
+  for (std::size_t bytes = 0; last_index < log_.get_last().index; ++last_index) {
+    bytes += log_.get_record(last_index + 1).get_bytes().size();
+    if (bytes > kMaxRequestBytes) break;
+  }
   const auto needs_request = [&](const Member* member) {
     return flushed_index_ < last_index || member->second.sent_commit_index < log_.get_commit_index();
   };
-  // A source would take longer than the gap timeout to receive and relay a very large record.
-  if (members.size() < 2 || std::ranges::none_of(members, needs_request) ||
-      log_.count_bytes(flushed_index_ + 1, last_index) > kMaxRequestBytes) {
-    return;
-  }
-  const Member* source = select_source(members);
-  if (source == nullptr) return;
+  const Member* source = std::ranges::any_of(members, needs_request) ? select_source(members) : nullptr;
+  if (source == nullptr) return false;
   proto::Message message;
   proto::AppendRequest& request = renewer_.start_request(source->second, message);
   BorrowedStrings records(*request.mutable_records());
@@ -122,8 +125,9 @@ void LogReplicator::relay_records() {
     if (member != source) request.add_relay_addresses(discovery_.find_replica(member->first)->link->get_address());
   }
   discovery_.send_message(source->first, message);
-  relay_count_ += flushed_index_ < last_index;
+  relay_count_ += std::exchange(flushed_index_, last_index) < last_index;
   if (!position_timer_->is_pending()) position_timer_->start(kPositionDelay);
+  return last_index < log_.get_last().index;
 }
 
 void LogReplicator::send_positions() {

@@ -47,7 +47,8 @@ class LogReplicator {
   // Returns true if it stopped after a very large record.
   bool send_records(const std::string& name, ReplicaProgress& progress);
   // Sends the next records and the commit index once for all members that have been sent every earlier record.
-  void relay_records();
+  // Returns whether it has sent a request, and further records remain.
+  bool relay_records();
   Members list_relay_members() const;
   const Member* select_source(const Members& members);
   void send_positions();
@@ -70,7 +71,7 @@ class LogReplicator {
   std::function<void()> schedule_flush_;
   RelayPlanner relay_{options_.min_relay_bytes_per_second};
   std::size_t relay_count_ = 0;      // Of requests with records. It rotates the source.
-  std::uint64_t flushed_index_ = 0;  // The last record at the previous flush.
+  std::uint64_t flushed_index_ = 0;  // The last record of the previous flush or relayed request.
   std::unique_ptr<Timer> position_timer_ = loop_.create_timer([this] { send_positions(); });
   bool has_new_large_record_ = false;
 };

@@ -6,6 +6,23 @@
 #include "table/client/lease/topology_records.h"
 
 namespace tillerkv {
+namespace {
+
+// From this many processes on, the packets of the leader and of the log members are scarcer than latency. The appends,
+// commit indexes and rounds of one interval then share one write to each member. See journal/leader-link.md.
+constexpr int kMinPacedProcessCount = 64;
+constexpr Duration kPacedFlushInterval = 1ms;
+
+int count_processes(const ReplicaDiscovery& discovery) {
+  int count = 0;
+  for (const auto& [address, replica] : discovery.get_replicas()) {
+    const proto::Presence& presence = replica.notice.presence();
+    count = std::max(count, presence.node_addresses_size() + presence.servers_size());
+  }
+  return count;
+}
+
+}  // namespace
 
 LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder holder, const StoreOptions& options,
                      const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers)
@@ -91,10 +108,13 @@ std::uint64_t LogWriter::request_round() {
 }
 
 void LogWriter::schedule_flush() {
-  if (!flush_timer_->is_pending()) flush_timer_->start(Duration::zero());
+  if (!flush_timer_->is_pending()) flush_timer_->start(std::max(Duration::zero(), next_flush_time_ - loop_.get_time()));
 }
 
 void LogWriter::flush_messages() {
+  if (log_.is_established() && count_processes(discovery_) >= kMinPacedProcessCount) {
+    next_flush_time_ = loop_.get_time() + kPacedFlushInterval;
+  }
   renewer_.start_requested_round();
   replicator_.flush_records();
 }

@@ -86,6 +86,7 @@ class LogWriter : public LogControl {
   GcState gc_state_;
   Duration disk_timeout_;
   Instant recovery_progress_time_;  // When a replica last acknowledged a further record.
+  Instant next_flush_time_ = loop_.get_time();
   std::string failure_reason_;
   bool is_wrongly_suspected_ = false;
   std::unique_ptr<Timer> flush_timer_;
