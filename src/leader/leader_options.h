@@ -25,6 +25,14 @@ struct LeaderOptions {
   std::size_t total_credit_bytes = std::size_t{64} << 20;
   // The batches that all nodes together send in one round trip. Each costs the leader packets in both directions.
   std::size_t total_node_batch_count = 80;
+  // The mean time between two batches from any nodes, at the leader and at one proxy. See journal/proxies.md.
+  Duration direct_batch_gap = 100us;
+  Duration proxied_batch_gap = 250us;
+  // From this many nodes on, about `proxy_count` of them pass on the batches of all.
+  std::size_t min_proxied_node_count = 64;
+  std::size_t proxy_count = 12;
+  // The shortest time between two frames from a proxy to the leader, and between two back.
+  Duration proxy_frame_interval = 2ms;
   // How much of the log a node replays when it starts to follow.
   std::size_t replay_tail_bytes = std::size_t{8} << 20;
   Duration broadcast_interval = 10ms;

@@ -39,9 +39,11 @@ std::string_view describe_node_counter(std::string_view metric_name) {
       {"node_leader_standby_cursor_version", "The last version that a standby cluster has replayed."},
       {"node_leader_throttle_waits_total", "Waits for lagging replicas."},
       {"node_leader_waiting_requests", "Requests that are not yet decided."},
+      {"node_path_changes_total", "Changes between the proxy and the direct connection to a leader."},
       {"node_read_errors_total", "Read requests that failed."},
       {"node_reads_total", "Read requests received."},
       {"node_shard_unreachable_seconds", "For how long the node has reached no replica of some shard."},
+      {"node_uses_proxy", "1 if the node reaches the leader through a proxy."},
       {"node_watches", "Watches of the node's clients."},
       {"node_wrong_suspicions_total", "Times that this node was deposed before its lease could have expired."},
   };

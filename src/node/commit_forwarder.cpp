@@ -117,17 +117,19 @@ void CommitForwarder::schedule_send() {
 
 void CommitForwarder::send_requests() {
   const Instant now = loop_.get_time();
-  bool is_waiting = false;
-  bool is_due = can_send_request(RequestClass::control);
+  std::optional<Duration> delay;
   for (const RequestClass request_class : {RequestClass::validation, RequestClass::commit,
                                            RequestClass::urgent_activation, RequestClass::bulk_activation}) {
     if (!can_send_request(request_class)) continue;
-    is_waiting = true;
-    is_due |= get_queue(request_class).window.is_batch_due(now);
+    delay = std::min(delay.value_or(Duration::max()), get_queue(request_class).window.compute_batch_delay(now));
   }
-  if (!is_due) {
-    if (is_waiting && !batch_timer_->is_pending()) batch_timer_->start(SendWindow::kPollInterval);
-    return;
+  const bool shares_packet = std::exchange(has_sent_heartbeat_, false);
+  if (!can_send_request(RequestClass::control)) {
+    if (!delay) return;
+    if (*delay > Duration::zero() && !shares_packet) {
+      if (!batch_timer_->is_pending()) batch_timer_->start(*delay);
+      return;
+    }
   }
   batch_timer_->cancel();
   ++batch_count_;
@@ -172,7 +174,7 @@ void CommitForwarder::send_request(Entry& entry, Instant now) {
   ++sent_count_;
   if (is_latency_sample(sent_count_)) hold_latency_.add_duration(now - entry.arrival_time);
   if (std::exchange(entry.was_forwarded, true)) count_probe("commit_resent_by_node");
-  sender_(entry.message);
+  sender_(entry.message, static_cast<std::uint32_t>(entry.channel_id));
 }
 
 void CommitForwarder::report_waiting_transactions(std::size_t count) {
@@ -191,10 +193,21 @@ void CommitForwarder::send_demand() {
   proto::Message message;
   message.mutable_credit_demand()->set_count(count);
   message.mutable_credit_demand()->set_bytes(bytes);
-  sender_(message);
+  try_send_message(message);
 }
 
-void CommitForwarder::set_route(Sender sender) {
+bool CommitForwarder::try_send_message(const proto::Message& message) const {
+  if (sender_) sender_(message, /*connection_id=*/0);
+  return sender_ != nullptr;
+}
+
+void CommitForwarder::forward_heartbeat(const proto::Message& message) {
+  if (!try_send_message(message)) return;
+  has_sent_heartbeat_ = true;
+  schedule_send();
+}
+
+void CommitForwarder::requeue_requests() {
   for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); id = std::max(id + 1, first_id_)) {
     if (const Entry* entry = find_entry(id); entry && entry->is_abandoned) take_entry(id);
   }
@@ -207,14 +220,26 @@ void CommitForwarder::set_route(Sender sender) {
       get_queue(entry->request_class).unsent_ids.push_back(id);
     }
   }
-  for (Queue& queue : queues_) queue.window.reset_route();
-  sender_ = std::move(sender);
-  if (sender_ && is_safeguard_enabled("resend_renewals")) recent_renewals_.resend_renewals(sender_, loop_.get_time());
-  set_limits({});
 }
 
-void CommitForwarder::set_limits(const proto::Announcement& announcement) {
-  for (Queue& queue : queues_) queue.window.set_limits(announcement);
+void CommitForwarder::set_route(Sender sender) {
+  requeue_requests();
+  for (Queue& queue : queues_) queue.window.reset_route();
+  sender_ = std::move(sender);
+  if (sender_ && is_safeguard_enabled("resend_renewals")) {
+    recent_renewals_.resend_renewals(std::bind_front(&CommitForwarder::try_send_message, this), loop_.get_time());
+  }
+  set_limits({}, /*is_proxied=*/false);
+}
+
+void CommitForwarder::resend_requests() {
+  requeue_requests();
+  for (Queue& queue : queues_) queue.window.reset_path();
+  schedule_send();
+}
+
+void CommitForwarder::set_limits(const proto::Announcement& announcement, bool is_proxied) {
+  for (Queue& queue : queues_) queue.window.set_limits(announcement, is_proxied);
   if (announcement.credit_count() > 0) backlog_limit_ = announcement.credit_count();
   credit_bytes_ = announcement.credit_bytes();
   accepts_deletions_ = announcement.accepts_deletions();
@@ -260,6 +285,11 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   if (is_latency_sample(reply.id())) commit_latency_.add_duration(now - entry->arrival_time);
   reply_message_.mutable_commit_reply()->Swap(&reply);
   send_reply(*entry, reply_message_);
+}
+
+void CommitForwarder::handle_replies(proto::ReplyBatch& batch) {
+  known_point_.advance_to(decode_point(batch.known_point()));
+  for (proto::CommitReply& reply : *batch.mutable_replies()) handle_reply(reply);
 }
 
 void CommitForwarder::handle_tick() {
@@ -370,6 +400,12 @@ std::size_t CommitForwarder::get_held_count() const {
   std::size_t count = 0;
   for (const Queue& queue : queues_) count += queue.budget.get_total().count;
   return count;
+}
+
+std::size_t CommitForwarder::get_in_flight_bytes() const {
+  std::size_t bytes = 0;
+  for (const Queue& queue : queues_) bytes += queue.window.get_in_flight_bytes();
+  return bytes;
 }
 
 void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {

@@ -25,9 +25,9 @@ namespace tillerkv {
 // election, and resends them, oldest first, when the route changes. There is no per-request retry timer.
 class CommitForwarder {
  public:
-  // Delivers a Message with an encoded_commit or a credit_demand, without calling back into the forwarder's other
-  // methods.
-  using Sender = std::function<void(const proto::Message&)>;
+  // Delivers a Message with an encoded_commit, a credit_demand or a node_heartbeat, without calling back into the
+  // forwarder's other methods. `connection_id` is that of ListedRequest.
+  using Sender = std::function<void(const proto::Message&, std::uint32_t connection_id)>;
 
   // `known_point` is the node's; replies advance and carry it.
   CommitForwarder(EventLoop& loop, RowReader& rows, CommitPoint& known_point, PointAuthenticator& authenticator);
@@ -36,14 +36,15 @@ class CommitForwarder {
   // encoded_commit with a valid header. Its body is passed on unread.
   void submit_request(const ChannelServer& channels, ChannelId id, proto::Message message);
   void handle_reply(proto::CommitReply& reply);
+  void handle_replies(proto::ReplyBatch& batch);
 
   // Replaces the route, which is absent if `sender` is empty. All unanswered requests are sent again.
   void set_route(Sender sender);
-  void set_limits(const proto::Announcement& announcement);
+  // The same for a new path to the same leader.
+  void resend_requests();
+  void set_limits(const proto::Announcement& announcement, bool is_proxied);
   // `message` has a node_heartbeat. Drops it if there is no route.
-  void forward_heartbeat(const proto::Message& message) const {
-    if (sender_) sender_(message);
-  }
+  void forward_heartbeat(const proto::Message& message);
 
   // False if the commit of one more transaction, after `starting_count` others, would only wait here while its snapshot
   // ages, or would take longer than `max_delay`.
@@ -52,6 +53,7 @@ class CommitForwarder {
   // Counts transactions that will need credits, but have no commit yet, in the next report of this node's demand.
   void report_waiting_transactions(std::size_t count);
   std::size_t get_held_count() const;
+  std::size_t get_in_flight_bytes() const;
   std::size_t get_waiting_transaction_count() const { return waiting_transaction_count_; }
   void describe_forwarder(proto::NodeStatus& status) const;
 
@@ -99,6 +101,8 @@ class CommitForwarder {
   Entry* find_entry(std::uint64_t id) const;
   bool can_commit() const { return !write_error_ || accepts_deletions_; }
   bool can_send_request(RequestClass request_class) const;
+  bool try_send_message(const proto::Message& message) const;
+  void requeue_requests();
   void schedule_send();
   void send_requests();
   void send_batch(RequestClass request_class, Instant now);
@@ -126,13 +130,11 @@ class CommitForwarder {
   bool accepts_deletions_ = false;
   BacklogModel backlog_model_;
   RecentRenewals recent_renewals_;
-  ReservationOwners reservation_owners_{loop_, [this](const proto::Message& message) {
-                                          if (sender_) sender_(message);
-                                          return sender_ != nullptr;
-                                        }};
-  Instant transaction_start_time_;  // The last one.
-  Instant commit_send_time_;        // The last one in RequestClass::commit.
-  proto::Message reply_message_;    // Reused, which saves an allocation for each reply.
+  ReservationOwners reservation_owners_{loop_, std::bind_front(&CommitForwarder::try_send_message, this)};
+  bool has_sent_heartbeat_ = false;  // In this iteration of the loop.
+  Instant transaction_start_time_;   // The last one.
+  Instant commit_send_time_;         // The last one in RequestClass::commit.
+  proto::Message reply_message_;     // Reused, which saves an allocation for each reply.
 
   // By ID, from first_id_; null once answered.
   std::deque<std::unique_ptr<Entry>> entries_;

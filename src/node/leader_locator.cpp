@@ -19,7 +19,9 @@ constexpr int kRelaySearchesBeforeTunnel = 3;
 constexpr std::uint64_t kReportsPerMeasurement = 10;
 // A node without commits suspects nothing, but receives a keepalive within fewer report intervals than this.
 constexpr int kMinSilentReportCount = 4;
-// Above the IDs of the detector's pings.
+// In flight from one node. At 250 MB/s, it delays the other nodes of its proxy by 1 ms.
+constexpr std::size_t kMaxProxiedBytes = std::size_t{256} << 10;
+// Above the IDs of all other pings.
 constexpr std::uint64_t kRecoveryPingId = ~std::uint64_t{0};
 
 }  // namespace
@@ -36,6 +38,16 @@ LeaderLocator::LeaderLocator(EventLoop& loop, const Identity& identity, Store& s
                 {.send_probe = [this](std::uint64_t id) { route_link_->send_message(create_ping(id)); },
                  .handle_change = [this] { handle_suspicion_change(); },
                  .owes_reply = [this] { return route_link_ && forwarder_.get_held_count() > 0; }}),
+      sender_(loop, identity_,
+              {.handle_path_change =
+                   [this] {
+                     forwarder_.resend_requests();
+                     update_limits();
+                   },
+               .handle_proxied_replies = std::bind_front(&LeaderLocator::handle_proxied_replies, this),
+               .get_direct_round_trip = [this] { return detector_.get_round_trip(); },
+               .is_reply_expected = [this] { return forwarder_.get_in_flight_bytes() > 0; },
+               .has_bulk_traffic = [this] { return forwarder_.get_in_flight_bytes() > kMaxProxiedBytes; }}),
       routed_time_(loop.get_time()),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   tick_timer_->start(kTickInterval);
@@ -96,8 +108,12 @@ void LeaderLocator::connect_tunnel() {
 }
 
 Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) {
-  if (message.has_commit_reply() || message.has_ping()) {
+  if (message.has_reply_batches() || message.has_commit_reply() || message.has_ping()) {
     if (message.has_commit_reply()) forwarder_.handle_reply(*message.mutable_commit_reply());
+    if (message.has_reply_batches()) {
+      for (proto::ReplyBatch& batch : *message.mutable_reply_batches()->mutable_batches())
+        forwarder_.handle_replies(batch);
+    }
     if (peer.link.get() == route_link_) record_answer(message);
     if (std::exchange(peer.is_suspected, false)) update_route();
   } else if (message.has_announcement()) {
@@ -119,7 +135,13 @@ Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) 
 // Announcements do not count: they also arrive from a peer that receives nothing.
 void LeaderLocator::record_answer(const proto::Message& message) {
   acknowledgement_time_.reset();
-  message.has_ping() ? detector_.record_probe_reply(message.ping().id()) : detector_.record_arrival();
+  const bool is_probe_reply = message.has_ping() && !sender_.handle_ping_reply(message.ping().id());
+  is_probe_reply ? detector_.record_probe_reply(message.ping().id()) : detector_.record_arrival();
+}
+
+void LeaderLocator::handle_proxied_replies(proto::ReplyBatch& batch) {
+  forwarder_.handle_replies(batch);
+  if (!batch.replies().empty() || batch.probe_id() != 0) record_answer(proto::Message::default_instance());
 }
 
 // The next tick changes the route. The ping makes the peer answer once it can, wherever the requests have gone.
@@ -146,7 +168,7 @@ void LeaderLocator::send_report(const proto::PeerReport& report) {
   copy.set_is_leader_silent((is_silent && detector_.is_suspected()) || silent_report_count_ >= kMinSilentReportCount);
   copy.set_held_count(forwarder_.get_held_count() + forwarder_.get_waiting_transaction_count());
   copy.set_machine_delay_us(report.machine_delay_us() + detector_.get_round_trip() / 1us);
-  peer->second.link->send_message(message);
+  sender_.send_message(message);
   // Otherwise a node without commits would look like the fastest machine.
   if (report_count_++ % kReportsPerMeasurement == 0) detector_.measure_round_trip();
 }
@@ -233,13 +255,16 @@ void LeaderLocator::set_sender(Link* link) {
   route_link_ = link;
   acknowledgement_time_.reset();
   detector_.stop_monitoring();
-  const auto send_message = [this](const proto::Message& message) {
-    route_link_->send_message(message);
+  sender_.set_link(link);
+  const auto send_message = [this](const proto::Message& message, std::uint32_t connection_id) {
+    sender_.send_message(message, connection_id);
     if (!message.has_node_heartbeat()) detector_.record_request();
   };
   forwarder_.set_route(link ? CommitForwarder::Sender(send_message) : nullptr);
-  forwarder_.set_limits(get_announcement(route_.address));
+  update_limits();
 }
+
+void LeaderLocator::update_limits() { forwarder_.set_limits(get_announcement(route_.address), sender_.is_proxied()); }
 
 bool LeaderLocator::is_route_indirect() const {
   return route_.is_relay || (route_link_ && peers_.at(route_.address).is_tunnel);
@@ -252,8 +277,9 @@ void LeaderLocator::update_route() {
     if (route_.is_relay) connect_relay();
     set_sender(route_.is_relay || route_.address.empty() ? nullptr : peers_.at(route_.address).link.get());
   }
-  forwarder_.set_limits(get_announcement(route_.address));
   const proto::Announcement& announcement = get_announcement(route_.address);
+  if (announcement.has_batch_rules() && !is_route_indirect()) sender_.set_rules(announcement.batch_rules());
+  update_limits();
   if (!is_route_indirect() && !detector_.is_suspected()) return handle_change_(announcement);
   // This node relays nothing then, but must learn why it is to take over.
   proto::Announcement handover;
@@ -269,6 +295,8 @@ void LeaderLocator::describe_route(proto::NodeStatus& status) const {
   if (status.role() != "leader") status.set_epoch(route_.epoch);
   status.set_leader_address(get_announcement(route_.address).leader_address());
   status.set_is_relayed(is_route_indirect());
+  (*status.mutable_counters())["uses_proxy"] = sender_.is_proxied();
+  (*status.mutable_counters())["path_changes_total"] = sender_.get_path_change_count();
 }
 
 }  // namespace tillerkv

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "node/commit_forwarder.h"
+#include "node/leader_sender.h"
 #include "protocol/link.h"
 #include "runtime/failure_detector.h"
 #include "store/store.h"
@@ -45,6 +46,8 @@ class LeaderLocator {
   void connect_tunnel();
   Result<void> handle_message(Peer& peer, proto::Message& message);
   void record_answer(const proto::Message& message);
+  void handle_proxied_replies(proto::ReplyBatch& batch);
+  void update_limits();
   void handle_suspicion_change();
   void handle_tick();
   void publish_known_point();
@@ -66,6 +69,7 @@ class LeaderLocator {
   Route route_;
   Link* route_link_ = nullptr;  // Null unless it is open.
   FailureDetector detector_;
+  LeaderSender sender_;
   std::optional<Instant> acknowledgement_time_;  // Of the last one on the direct route, unless an answer has followed.
   std::optional<Instant> relay_wait_start_;
   Instant routed_time_;

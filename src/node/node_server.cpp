@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "node/client_service.h"
+#include "node/commit_proxy.h"
 #include "node/leader_locator.h"
 #include "node/lease_host.h"
 
@@ -28,7 +29,8 @@ class NodeServer::Implementation {
         lease_store_(create_store(host, lease_loop_, identity_, StoreUse::lease)),
         lease_host_(
             host, lease_loop_, identity_, options_.leader, *lease_store_,
-            [this](const proto::PeerReport& report) { loop_.post([this, report] { locator_.send_report(report); }); }) {
+            [this](const proto::PeerReport& report) { loop_.post([this, report] { locator_.send_report(report); }); }),
+        proxy_(host, identity_, options_.leader.proxy_frame_interval) {
     store_->get_lease().watch_view([this] { handle_view_change(); });
   }
 
@@ -99,6 +101,7 @@ class NodeServer::Implementation {
   ClientService clients_;
   std::unique_ptr<Store> lease_store_;
   LeaseHost lease_host_;
+  CommitProxy proxy_;
 };
 
 NodeServer::NodeServer(Host& host, NodeOptions options, const StoreFactory& create_store)

@@ -14,17 +14,20 @@ namespace tillerkv {
 //
 // The window is the leader's credits. On a new route it starts small and doubles in each round trip, so that a new
 // leader answers every node before it works on any backlog. Batches are limited by a token bucket that refills once in
-// each measured round trip, because a leader is limited by packets before it is limited by requests.
-// See journal/flow-control.md.
+// each measured round trip, because a leader is limited by packets before it is limited by requests. They
+// also keep the mean interval that the leader announces, which alone applies on a path through a proxy.
+// See journal/flow-control.md and journal/proxies.md.
 class SendWindow {
  public:
-  // How often the owner calls is_batch_due while requests wait. Each request and each reply also wakes it.
-  static constexpr Duration kPollInterval = 10ms;
-
   // Starts a new route, on which nothing is in flight.
   void reset_route() { route_ = {}; }
+  // Starts a new path to the same leader. Nothing is in flight on it, but the window keeps its size.
+  void reset_path() { route_ = {.added_count = route_.added_count, .added_bytes = route_.added_bytes}; }
 
-  void set_limits(const proto::Announcement& announcement) {
+  void set_limits(const proto::Announcement& announcement, bool is_proxied) {
+    const proto::BatchRules& rules = announcement.batch_rules();
+    batch_interval_ = std::chrono::microseconds(is_proxied ? rules.proxied_interval_us() : rules.direct_interval_us());
+    is_proxied_ = is_proxied;
     credit_count_ = announcement.credit_count();
     credit_bytes_ = announcement.credit_bytes();
     batch_count_ = std::max<std::size_t>(1, announcement.batch_count());
@@ -38,17 +41,27 @@ class SendWindow {
   }
 
   std::size_t get_in_flight_count() const { return route_.in_flight_count; }
+  std::size_t get_in_flight_bytes() const { return route_.in_flight_bytes; }
   bool has_credit() const {
     return route_.in_flight_count < get_count_limit() && route_.in_flight_bytes < get_byte_limit();
   }
 
-  bool is_batch_due(Instant now) const { return route_.in_flight_count == 0 || count_tokens(now) >= 1; }
+  // Zero if the next batch is due. Otherwise, the owner asks again after at most this long.
+  Duration compute_batch_delay(Instant now) const {
+    if (estimate_round_trip(now) < kMinLimitedRoundTrip) return {};
+    if (const Instant time = route_.paced_time - kBurstBatchCount * batch_interval_; time > now) return time - now;
+    return is_proxied_ || route_.in_flight_count == 0 || count_tokens(now) >= 1 ? Duration::zero() : kPollInterval;
+  }
 
   // Requests are sent in the order of their IDs. Those with the same `now` are one batch.
   void record_send(std::uint64_t id, std::size_t bytes, Instant now) {
     ++route_.in_flight_count;
     route_.in_flight_bytes += bytes;
-    if (now != route_.last_send_time) route_.token_count = std::max(0.0, count_tokens(now) - 1);
+    if (now != route_.last_send_time) {
+      route_.token_count = std::max(0.0, count_tokens(now) - 1);
+      route_.paced_time =
+          std::clamp(route_.paced_time, now, now + kBurstBatchCount * batch_interval_) + batch_interval_;
+    }
     route_.last_send_time = now;
     if (!route_.timed) route_.timed = {id, now};
   }
@@ -72,6 +85,10 @@ class SendWindow {
   }
 
  private:
+  // The wait for a token. Each request and each reply also wakes the owner.
+  static constexpr Duration kPollInterval = 10ms;
+  // So that the initial window doubles in each round trip, not in each interval.
+  static constexpr int kBurstBatchCount = 3;
   // A leader that answers faster has no queue of packets, and waiting for a batch would only add latency.
   static constexpr Duration kMinLimitedRoundTrip = 3ms;
   // Bounds the wait for a batch. At this round trip, 200 nodes send 5,000 batches per second.
@@ -93,11 +110,15 @@ class SendWindow {
     std::size_t added_bytes = 0;
     Instant last_send_time{};
     double token_count = 0;  // At last_send_time.
+    Instant paced_time{};    // When the next batch would follow if all kept batch_interval_.
     std::optional<TimedRequest> timed;
   };
 
+  Duration estimate_round_trip(Instant now) const {
+    return std::max(round_trip_, route_.timed ? now - route_.timed->send_time : Duration::zero());
+  }
   double count_tokens(Instant now) const {
-    const Duration round_trip = std::max(round_trip_, route_.timed ? now - route_.timed->send_time : Duration::zero());
+    const Duration round_trip = estimate_round_trip(now);
     if (round_trip < kMinLimitedRoundTrip) return static_cast<double>(batch_count_);
     const std::chrono::duration<double> interval =
         std::max<Duration>(std::min(round_trip, kMaxLimitedRoundTrip) / batch_count_, 1ns);
@@ -113,6 +134,8 @@ class SendWindow {
   std::size_t credit_count_ = 0;
   std::size_t credit_bytes_ = 0;
   std::size_t batch_count_ = 1;
+  Duration batch_interval_{};
+  bool is_proxied_ = false;
   Duration round_trip_{};
   Route route_;
 };

@@ -1,7 +1,9 @@
 // Sends messages to a running simulated cluster. No message may crash a server. Messages that a client may send must
 // also leave the cluster able to commit; those on the other services carry a server's authority, and can stop it.
+#include "protocol/commit_encoding.h"
 #include "protocol/log_record.h"
 #include "protocol/operations.h"
+#include "protocol/request_list.h"
 #include "protocol/topology.h"
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/simulation/harness/simulation.h"
@@ -46,6 +48,13 @@ std::string consume_string(FuzzedDataProvider& input, const FieldDescriptor& fie
     append_entry(bytes, consume_number(input), consume_mutations(input));
     const proto::Topology topology = consume_topology(input);
     return LogRecord::create(header, bytes, input.ConsumeBool() ? &topology : nullptr)->get_bytes();
+  }
+  if (field.name() == "leader_address") return fmt::format("node{}:1", input.ConsumeIntegralInRange(0, 2));
+  if (field.name() == "requests") {
+    proto::CommitRequest request;
+    request.set_mutations(consume_mutations(input));
+    append_listed_request(bytes, {.connection_id = 1, .encoded = encode_commit_request(request)});
+    return bytes + consume_key(input);
   }
   if (field.name() == "reads" || field.name() == "keys") {
     for (int count = 2 * input.ConsumeIntegralInRange(0, 2); count > 0; --count)
@@ -99,11 +108,12 @@ void fill_message(FuzzedDataProvider& input, google::protobuf::Message& message)
 std::pair<Service, proto::Message> consume_message(FuzzedDataProvider& input) {
   using enum Service;
   constexpr std::pair<Service, const char*> kRequests[] = {
-      {client, "commit_request"}, {client, "read_request"}, {client, "pin_request"},  {peer, "commit_request"},
-      {peer, "peer_report"},      {shard, "read_request"},  {shard, "pin_request"},   {log, "append_request"},
-      {log, "append_request"},    {log, "vote_request"},    {log, "release_request"}, {log, "fetch_request"},
-      {log, "follow_request"},    {log, "follow_progress"}, {log, "notice_request"},  {log, "trust_request"},
-      {log, "initialize_request"}};
+      {client, "commit_request"},  {client, "read_request"},  {client, "pin_request"},      {peer, "commit_request"},
+      {peer, "peer_report"},       {shard, "read_request"},   {shard, "pin_request"},       {log, "append_request"},
+      {log, "append_request"},     {log, "vote_request"},     {log, "release_request"},     {log, "fetch_request"},
+      {log, "follow_request"},     {log, "follow_progress"},  {log, "notice_request"},      {log, "trust_request"},
+      {log, "initialize_request"}, {peer, "request_batches"}, {proxied, "request_batches"}, {proxy, "request_batches"},
+      {proxy, "proxy_request"}};
   const auto [service, name] = input.PickValueInArray(kRequests);
   proto::Message message;
   const int choice = input.ConsumeIntegralInRange(0, 15);
@@ -136,8 +146,7 @@ void send_messages(FuzzedDataProvider& input) {
     auto [service, message] = consume_message(input);
     if (is_client) service = Service::client;
     SimulatedCluster& cluster = simulation.get_cluster();
-    auto& machines =
-        service == Service::client || service == Service::peer ? cluster.get_nodes() : cluster.get_tables();
+    auto& machines = service == Service::log || service == Service::shard ? cluster.get_tables() : cluster.get_nodes();
     const std::pair key(machines[input.ConsumeIntegralInRange<int>(0, std::ssize(machines) - 1)].address, service);
     loop.post([&, key, message] {
       if (!channels[key]) {

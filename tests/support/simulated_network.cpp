@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/logging.h"
 #include "protocol/commit_encoding.h"
+#include "tests/support/batch_parts.h"
 #include "tests/support/simulated_host.h"
 
 namespace tillerkv {
@@ -339,28 +340,67 @@ bool SimulatedNetwork::receive_segment(const SocketPtr& socket, Segment& segment
 }
 
 bool SimulatedNetwork::receive_frame(const SocketPtr& socket, std::string& payload) {
+  if (std::vector<BatchPart> parts = split_batches(payload); !parts.empty())
+    return receive_parts(socket, payload, parts);
   const SimulatedFrame frame{socket->peer_machine.address, socket->machine.address, socket->service, payload};
-  switch (filter_ ? filter_(frame) : FrameAction::deliver) {
-    case FrameAction::hold:
-      return false;
-    case FrameAction::reset:
-      abort_socket(socket, /*should_notify_peer=*/true);
-      break;
-    case FrameAction::drop:
-      socket->unread_bytes -= payload.size();
-      break;
-    case FrameAction::postpone:
-      socket->postponed.push_back({Segment::Kind::frame, std::move(payload)});
-      hold_socket(socket);
-      break;
-    case FrameAction::deliver:
-      if (scheduler_.get_random().draw_bool(options_.duplicate_probability) && options_.may_duplicate(frame)) {
-        socket->unread_bytes += payload.size();
-        socket->input.push_back({Segment::Kind::frame, payload});
-      }
-      socket->input.push_back({Segment::Kind::frame, std::move(payload)});
-  }
+  const FrameAction action = filter_ ? filter_(frame) : FrameAction::deliver;
+  if (action == FrameAction::hold) return false;
+  const bool is_duplicated = action == FrameAction::deliver && draw_duplication(frame);
+  apply_action(socket, action, is_duplicated, std::move(payload));
   return true;
+}
+
+// The frame arrives unchanged if each of its parts is delivered once.
+bool SimulatedNetwork::receive_parts(const SocketPtr& socket, std::string& payload, std::vector<BatchPart>& parts) {
+  std::vector<std::pair<FrameAction, bool>> decisions;
+  bool is_unchanged = true;
+  for (const BatchPart& part : parts) {
+    const SimulatedFrame frame{socket->peer_machine.address, socket->machine.address, socket->service, part.message};
+    const FrameAction action = filter_ ? filter_(frame) : FrameAction::deliver;
+    const bool is_duplicated = action == FrameAction::deliver && draw_duplication(frame);
+    is_unchanged &= action == FrameAction::deliver && !is_duplicated;
+    if (action == FrameAction::hold) break;
+    decisions.emplace_back(action, is_duplicated);
+    if (action == FrameAction::reset) break;
+  }
+  if (is_unchanged) {
+    apply_action(socket, FrameAction::deliver, /*is_duplicated=*/false, std::move(payload));
+    return true;
+  }
+  socket->unread_bytes -= payload.size();
+  payload.clear();
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    socket->unread_bytes += parts[index].frame.size();
+    if (index >= decisions.size()) {
+      payload += parts[index].frame;
+      continue;
+    }
+    apply_action(socket, decisions[index].first, decisions[index].second, std::move(parts[index].frame));
+    if (decisions[index].first == FrameAction::reset) return true;
+  }
+  return payload.empty();
+}
+
+bool SimulatedNetwork::draw_duplication(const SimulatedFrame& frame) {
+  return scheduler_.get_random().draw_bool(options_.duplicate_probability) && options_.may_duplicate(frame);
+}
+
+void SimulatedNetwork::apply_action(const SocketPtr& socket, FrameAction action, bool is_duplicated,
+                                    std::string payload) {
+  if (action == FrameAction::reset) {
+    abort_socket(socket, /*should_notify_peer=*/true);
+  } else if (action == FrameAction::drop) {
+    socket->unread_bytes -= payload.size();
+  } else if (action == FrameAction::postpone) {
+    socket->postponed.push_back({Segment::Kind::frame, std::move(payload)});
+    hold_socket(socket);
+  } else {
+    if (is_duplicated) {
+      socket->unread_bytes += payload.size();
+      socket->input.push_back({Segment::Kind::frame, payload});
+    }
+    socket->input.push_back({Segment::Kind::frame, std::move(payload)});
+  }
 }
 
 void SimulatedNetwork::accept_socket(const SocketPtr& socket) {

@@ -14,10 +14,11 @@
 
 namespace tillerkv {
 
+struct BatchPart;
 class SimulatedHost;
 class SimulatedLoop;
 
-// A frame that has reached its destination.
+// A frame that has reached its destination. Each part of a frame of batches counts as a frame; see BatchPart.
 struct SimulatedFrame {
   const std::string& source_address;
   const std::string& target_address;
@@ -106,6 +107,9 @@ class SimulatedNetwork {
   void receive_segments(const SocketPtr& socket);
   bool receive_segment(const SocketPtr& socket, Segment& segment);
   bool receive_frame(const SocketPtr& socket, std::string& payload);
+  bool receive_parts(const SocketPtr& socket, std::string& payload, std::vector<BatchPart>& parts);
+  bool draw_duplication(const SimulatedFrame& frame);
+  void apply_action(const SocketPtr& socket, FrameAction action, bool is_duplicated, std::string payload);
   void accept_socket(const SocketPtr& socket);
   void hold_socket(const SocketPtr& socket);
   void notify_reader(const SocketPtr& socket);

@@ -72,6 +72,7 @@ struct PendingRequest {
   using ReadChecks = std::vector<std::shared_ptr<conflict::ReadCheck>>;
 
   OriginId origin = 0;
+  std::uint32_t connection_id = 0;  // See ListedRequest.
   RequestView request;
   std::shared_ptr<const void> storage;      // Owns what `request` points to.
   std::shared_ptr<ReadChecks> read_checks;  // One for each group. Set by ReadCheckQueue.

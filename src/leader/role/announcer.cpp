@@ -1,14 +1,16 @@
 #include "leader/role/announcer.h"
 
+#include "leader/role/batch_rules.h"
 #include "leader/role/peer_credits.h"
 
 namespace tillerkv {
 
 Announcer::Announcer(EventLoop& loop, std::string address, const LeaderOptions& options, const NodeRegistry& nodes,
-                     const Candidacy& candidacy, PeerService& peers)
+                     const LeaseView& lease, const Candidacy& candidacy, PeerService& peers)
     : address_(std::move(address)),
       options_(options),
       nodes_(nodes),
+      lease_(lease),
       candidacy_(candidacy),
       peers_(peers),
       broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {}
@@ -26,19 +28,13 @@ void Announcer::handle_leadership_change() {
 
 void Announcer::handle_request(const PeerService::Peer& peer) { has_new_active_peer_ |= !is_active_peer(peer); }
 
-void Announcer::send_reply(OriginId origin, PendingReply& reply) {
-  const auto recipient = recipients_.find(origin);
-  if (recipient == recipients_.end()) return;
-  recipient->second.sent_index = reply.known_point.index;
-  peers_.send_reply(origin, std::move(reply));
-}
-
 void Announcer::set_relay_announcement(proto::Announcement announcement) {
   // This node's own announcement returns here after a delay, possibly after the lease has ended.
   relay_announcement_ = announcement.leader_address() == address_ ? proto::Announcement() : std::move(announcement);
   relay_announcement_.set_is_leader(false);
   if (relay_announcement_.has_silent_leases()) silent_leases_ = relay_announcement_.silent_leases();
   relay_announcement_.clear_silent_leases();
+  relay_announcement_.clear_batch_rules();
   update_announcements();
 }
 
@@ -73,18 +69,29 @@ proto::Announcement Announcer::describe_leadership() const {
   return announcement;
 }
 
+std::vector<proto::Announcement> Announcer::create_leader_announcements() const {
+  std::vector<std::string> addresses = nodes_.get_node_addresses();
+  std::vector announcements = grant_credits(describe_leadership(), peers_, addresses.size(), options_);
+  if (nodes_.get_cluster_version() < kClusterVersion5) return announcements;
+  std::erase(addresses, address_);
+  std::vector rules = create_batch_rules(peers_, addresses, lease_.standbys, options_);
+  for (std::size_t index = 0; index < rules.size(); ++index) {
+    *announcements[index].mutable_batch_rules() = std::move(rules[index]);
+  }
+  return announcements;
+}
+
 void Announcer::update_announcements() {
   if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
     silent_leases_ = pipeline->get_lease_expiry().get_silent_leases();
   }
-  std::vector<proto::Announcement> announcements =
-      candidacy_.get_announced_epoch() != 0
-          ? grant_credits(describe_leadership(), peers_, nodes_.get_node_addresses().size(), options_)
-          : std::vector(peers_.get_peers().size(), relay_announcement_);
+  std::vector<proto::Announcement> announcements = candidacy_.get_announced_epoch() != 0
+                                                       ? create_leader_announcements()
+                                                       : std::vector(peers_.get_peers().size(), relay_announcement_);
   std::size_t index = 0;
   for (const auto& [id, peer] : peers_.get_peers()) {
     proto::Announcement& announcement = announcements[index++];
-    std::optional<std::string>& sent = recipients_[id].sent_announcement;
+    std::optional<std::string>& sent = sent_announcements_[id];
     std::string serialized = announcement.SerializeAsString();
     if (sent == serialized) continue;
     sent = std::move(serialized);
@@ -93,24 +100,18 @@ void Announcer::update_announcements() {
   }
 }
 
-// Only the nodes that got no reply since the last broadcast need one. The interval grows with the node count, so that
-// the packet rate does not.
+// Only the nodes that got no reply since the last broadcast need one. The interval grows with the count of nodes
+// without a proxy, so that the packet rate does not.
 void Announcer::broadcast_version() {
   if (!candidacy_.get_pipeline()) return;
   constexpr std::size_t kRecipientsPerInterval = 40;
+  const std::size_t direct_count = std::ranges::count_if(
+      peers_.get_peers(), [](const auto& entry) { return entry.second.path.kind != PeerPath::Kind::proxy; });
   broadcast_timer_->start(options_.broadcast_interval *
-                          std::max<std::size_t>(1, recipients_.size() / kRecipientsPerInterval));
+                          std::max<std::size_t>(1, direct_count / kRecipientsPerInterval));
   if (std::exchange(has_new_active_peer_, false)) update_announcements();
   const CommitPoint& point = candidacy_.get_commit_point();
-  proto::Announcement announcement;
-  announcement.set_is_broadcast(true);
-  encode_point(point, *announcement.mutable_known_point());
-  for (auto& [id, recipient] : recipients_) {
-    if (recipient.sent_index > broadcast_index_ || recipient.sent_index >= point.index) continue;
-    recipient.sent_index = point.index;
-    peers_.send_announcement(id, announcement);
-  }
-  broadcast_index_ = point.index;
+  peers_.broadcast_point(point, std::exchange(broadcast_index_, point.index));
 }
 
 }  // namespace tillerkv

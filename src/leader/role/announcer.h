@@ -13,15 +13,13 @@ namespace tillerkv {
 class Announcer {
  public:
   Announcer(EventLoop& loop, std::string address, const LeaderOptions& options, const NodeRegistry& nodes,
-            const Candidacy& candidacy, PeerService& peers);
+            const LeaseView& lease, const Candidacy& candidacy, PeerService& peers);
 
   // Sends each peer its announcement if that has changed.
   void update_announcements();
   void handle_leadership_change();
   void handle_request(const PeerService::Peer& peer);
-  void handle_close(ChannelId id) { recipients_.erase(id); }
-  // A reply carries the committed version too.
-  void send_reply(OriginId origin, PendingReply& reply);
+  void handle_close(ChannelId id) { sent_announcements_.erase(id); }
 
   // What the node announces while it does not lead: the leader that it reaches directly.
   const proto::Announcement& get_relay_announcement() const { return relay_announcement_; }
@@ -31,21 +29,18 @@ class Announcer {
   void announce_handover(const std::string& successor, Duration head_start);
 
  private:
-  struct Recipient {
-    std::uint64_t sent_index = 0;                  // Of the newest commit point that the peer was sent.
-    std::optional<std::string> sent_announcement;  // Serialized, without its point.
-  };
-
   proto::Announcement describe_leadership() const;
+  std::vector<proto::Announcement> create_leader_announcements() const;
   void announce_release();
   void broadcast_version();
 
   std::string address_;
   const LeaderOptions& options_;
   const NodeRegistry& nodes_;
+  const LeaseView& lease_;
   const Candidacy& candidacy_;
   PeerService& peers_;
-  std::map<ChannelId, Recipient> recipients_;
+  std::map<ChannelId, std::optional<std::string>> sent_announcements_;  // Serialized, without their points.
   proto::Announcement relay_announcement_;
   proto::Announcement leader_fields_;  // Those that were set during this lease.
   proto::SilentLeases silent_leases_;  // The newest that a leader has announced, this node included.

@@ -4,13 +4,14 @@
 #include <map>
 #include <optional>
 
-#include "leader/pipeline/peer_codec.h"
+#include "leader/leader_options.h"
+#include "leader/role/peer_gateway.h"
 #include "leader/role/peer_reports.h"
-#include "protocol/channel_hub.h"
 
 namespace tillerkv {
 
 // Accepts the connections of the nodes, this one included. It passes on their requests, and keeps what they report.
+// A peer is a node's own connection. What that node sends through a proxy counts as sent on it.
 class PeerService {
  public:
   struct Peer {
@@ -19,7 +20,12 @@ class PeerService {
     bool has_recent_request() const { return request_age < kSilenceTicks; }
 
     std::string address;
+    std::string zone;
+    std::uint64_t incarnation = 0;
     Instant open_time;
+    PeerPath path;
+    std::uint64_t path_number = 0;
+    std::uint64_t sent_index = 0;  // Of the newest commit point that the peer was sent.
     std::optional<proto::PeerReport> report;
     proto::CreditDemand demand;
     // In ticks.
@@ -35,9 +41,13 @@ class PeerService {
     std::function<void(const Peer& peer, PendingRequest&&)> handle_request;
   };
 
-  PeerService(Host& host, EventLoop& loop, const Identity& identity, int io_thread_count, Handlers handlers);
+  PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options, Handlers handlers);
 
-  void send_reply(OriginId origin, PendingReply&& reply) { channels_.send_output(origin, std::move(reply)); }
+  // Drops `reply` unless `origin` is still connected.
+  void send_reply(OriginId origin, PendingReply&& reply);
+  // Sends `point` to each peer that has received no point above `min_index`.
+  void broadcast_point(const CommitPoint& point, std::uint64_t min_index);
+  // Always on the peer's own connection.
   void send_announcement(ChannelId id, proto::Announcement announcement);
   // Call in each tick of a lease.
   void advance_ages();
@@ -50,17 +60,24 @@ class PeerService {
   std::size_t count_tunnels(const std::vector<std::string>& node_addresses) const;
 
  private:
+  using PeerMap = std::map<ChannelId, Peer>;
+
   static constexpr std::uint64_t kSilenceTicks = 3;
 
-  void handle_open(ChannelId id, const proto::Hello& hello);
-  void handle_input(ChannelId id, PeerCodec::Input& input);
-  void handle_close(ChannelId id);
+  ChannelId get_peer_id(std::uint32_t gateway_index, ChannelId channel_id) const {
+    return channel_id * gateways_.size() + gateway_index;
+  }
+  PeerPath get_own_path(ChannelId id) const;
+  void handle_input(std::uint32_t gateway_index, PeerGateway::Input& input);
+  PeerMap::iterator find_sender(const PeerGateway::Sender& sender);
 
   EventLoop& loop_;
   std::string address_;
   Handlers handlers_;
-  ChannelHub<PeerCodec> channels_;
-  std::map<ChannelId, Peer> peers_;
+  std::vector<std::unique_ptr<PeerGateway>> gateways_;
+  PeerMap peers_;
+  PeerMap::iterator sender_ = peers_.end();     // Of the present inputs, which are dropped if there is none.
+  PeerMap::iterator recipient_ = peers_.end();  // Of the last reply. Those to one batch are mostly consecutive.
 };
 
 }  // namespace tillerkv

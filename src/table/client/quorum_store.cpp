@@ -1,5 +1,6 @@
 #include "table/client/quorum_store.h"
 
+#include "protocol/cluster_version.h"
 #include "table/client/subscription_router.h"
 #include "table/client/table_administration.h"
 #include "table/client/watch_router.h"
@@ -36,6 +37,10 @@ class QuorumStore : public Store, private NodeRegistry {
 
  private:
   std::vector<std::string> get_node_addresses() const override { return discovery_.get_node_addresses(); }
+  ClusterVersion get_cluster_version() const override {
+    const auto& topology = discovery_.get_topology();
+    return topology ? tillerkv::get_cluster_version(*topology) : kMinClusterVersion;
+  }
   std::vector<std::string> get_tunnel_addresses() const override {
     return discovery_.get_identity().context->get_log_addresses();
   }

@@ -82,6 +82,12 @@ void vary_node_options(SimulatedRandom& random, SimulatedNodeOptions& node) {
   vary_value(random, leader.total_credit_count, 4, 200);
   vary_value(random, leader.total_credit_bytes, 1'000, 100'000);
   vary_value(random, leader.replay_tail_bytes, 1, 64 * kBlockBytes);
+  if (random.draw_bool(0.4)) {
+    leader.min_proxied_node_count = 2;
+    leader.proxy_count = random.draw_integer(1, 2);
+    vary_value(random, leader.proxy_frame_interval, 100us, 20ms);
+    vary_value(random, leader.direct_batch_gap, 100us, 2ms);
+  }
   leader.broadcast_interval = random.draw_logarithmic(Duration(10ms), Duration(200ms));
 }
 

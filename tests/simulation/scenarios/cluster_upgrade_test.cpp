@@ -36,7 +36,7 @@ class ClusterUpgradeTest : public Scenario {
 
 TEST_F(ClusterUpgradeTest, RefusesUnsupportedVersionAbsentTableServerAndLowerVersion) {
   start_cluster();
-  EXPECT_THAT(upgrade_cluster(kNextVersion + 1).error().message, testing::HasSubstr("at most cluster version 5"));
+  EXPECT_THAT(upgrade_cluster(kNextVersion + 1).error().message, testing::HasSubstr("at most cluster version 6"));
   get_cluster().kill_process(get_table(1));
   run_for(500ms);
   EXPECT_THAT(upgrade_cluster().error().message, testing::HasSubstr(get_table(1).name));
