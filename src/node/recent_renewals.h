@@ -15,7 +15,7 @@ class RecentRenewals {
  public:
   // `header` is the one that the client sent on channel `id`, and names the lease by its ID.
   void add_renewal(ChannelId id, const CommitHeader& header, std::string encoded, Instant now);
-  // The copies have the ID 0, so their replies match no request.
+  // The copies have the ID 0, by which the leader knows them.
   void resend_renewals(const std::function<void(const proto::Message&)>& send_message, Instant now);
 
  private:

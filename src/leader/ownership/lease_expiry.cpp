@@ -57,6 +57,13 @@ void LeaseExpiry::renew_lease(std::uint64_t token, Instant now, std::uint64_t se
   countdown.holder_clock.record_renewal(send_time_us, now);
 }
 
+void LeaseExpiry::repeat_renewal(std::uint64_t token) {
+  if (countdowns_.size() >= 2 * kMaxLeaseCount && !countdowns_.contains(token)) return;
+  Countdown& countdown = countdowns_.try_emplace(token, Countdown{start_time_}).first->second;
+  countdown.inherited_duration = countdown.successor_duration = Duration::zero();
+  countdown.is_renewed = true;
+}
+
 double LeaseExpiry::compute_median_clock_rate() const {
   std::vector<double> rates;
   for (const Countdown& countdown : std::views::values(countdowns_)) {

@@ -24,6 +24,9 @@ class LeaseExpiry {
   const proto::SilentLeases& get_silent_leases() const { return silent_leases_; }
   // Call for an OPEN_LEASE too. `send_time_us` is that of the request.
   void renew_lease(std::uint64_t token, Instant now, std::uint64_t send_time_us = 0);
+  // For the copy of a renewal that this leader or an earlier one has confirmed. It disproves what earlier leaders have
+  // counted, but says nothing about the time since this one began to serve.
+  void repeat_renewal(std::uint64_t token);
   void advance_clock(ContactClock::Step step);
   bool has_expired_leases() const { return !expired_ids_.empty(); }
   // Returns a live lease whose TTL has passed.

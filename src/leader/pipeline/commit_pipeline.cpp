@@ -111,6 +111,7 @@ void CommitPipeline::end_expired_leases() {
 
 void CommitPipeline::submit_request(PendingRequest&& pending) {
   if (pending.request.kind == Request::RENEW_LEASE) {
+    if (pending.request.id == 0) return lease_expiry_.repeat_renewal(pending.request.ownership->token());
     lease_expiry_.renew_lease(pending.request.ownership->token(), loop_.get_time(),
                               pending.request.ownership->send_time_us());
     // The client looks for other paths only while it gets no reply, so a deposed leader must send none.

@@ -334,6 +334,14 @@ TEST_F(LeaseExpiryTest, ContinuesInheritedTtlAfterTwoRenewalIntervals) {
   EXPECT_TRUE(run_heartbeats(100ms, 3));
 }
 
+TEST_F(LeaseExpiryTest, LateCopyOfRenewalDiscardsInheritedTimeButKeepsOwnCount) {
+  expiry.inherit_silent_leases(make_silent_leases(400ms));
+  EXPECT_FALSE(run_heartbeats(100ms, 3));
+  expiry.repeat_renewal(1);
+  EXPECT_FALSE(run_heartbeats(300ms, 3));
+  EXPECT_TRUE(run_heartbeats(100ms, 3));
+}
+
 TEST_F(LeaseExpiryTest, RenewalDiscardsInheritedTime) {
   expiry.inherit_silent_leases(make_silent_leases(400ms));
   expiry.renew_lease(1, now);
