@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tillerkv/actor_host.h"
 #include "tillerkv/cached_snapshot.h"
 #include "tillerkv/change_feed.h"
 #include "tillerkv/owner_lease.h"
@@ -184,7 +185,7 @@ class Database : public TransactionSource<Database> {
                               Timeout timeout = kDefaultTimeout) const;
   // Discards the outcomes of `client_id` through `sequence`: either caller-owned ones or those that sessions assigned,
   // like `sequence` itself. Those sequences can never be committed again. Ignores a sequence above those of the
-  // sessions of `client_id`.
+  // sessions of `client_id`. For the client ID of an actor host, it discards only the outcome of `sequence`.
   Future<void> acknowledge_outcomes(std::string_view client_id, std::uint64_t sequence,
                                     Timeout timeout = kDefaultTimeout) const;
   // Fences the session of `client_id`, discards its outcomes, and removes the ID from the system rows. Afterwards only
@@ -213,7 +214,7 @@ class Database : public TransactionSource<Database> {
   // Ends the lease, if it is live.
   Future<void> revoke_lease(std::uint64_t lease_id, Timeout timeout = kDefaultTimeout) const;
   // Each of the next four reads at one version, which includes everything that was acknowledged before the call.
-  // Yields the live leases, and the ended ones that still own sessions, by ascending ID.
+  // Yields the live leases, and the ended ones that still own sessions, by ascending ID. Omits actor hosts.
   Future<std::vector<LeaseRecord>> list_leases(Timeout timeout = kDefaultTimeout) const;
   // Yields the records of list_leases, and then one for each later opening and end of a lease.
   Stream<LeaseRecord> watch_leases() const;
@@ -221,6 +222,16 @@ class Database : public TransactionSource<Database> {
   Future<std::optional<LeaseRecord>> get_owner(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
   // Yields the client IDs that the live or ended lease owns, in ascending order.
   Future<std::vector<std::string>> list_sessions(std::uint64_t lease_id, const ListSessionsOptions& options = {}) const;
+
+  // Joins the hosts of `actor_set`, and ends an older one with the same name. It claims its groups in the background.
+  Future<ActorHost> open_actor_host(std::string_view actor_set, const ActorHostOptions& options) const;
+  // The next two answer from a cached directory, which may be a few milliseconds behind.
+  // Yields the lease of the actor's probable host, with that host's name, or nothing if it has no live one.
+  Future<std::optional<LeaseRecord>> locate_actor(std::string_view actor_set, std::string_view actor_id,
+                                                  Timeout timeout = kDefaultTimeout) const;
+  // Yields the live hosts, by ascending name.
+  Future<std::vector<ActorHostRecord>> list_actor_hosts(std::string_view actor_set,
+                                                        Timeout timeout = kDefaultTimeout) const;
 
   // Runs `task` later on the client's thread, where calls need no cross-thread hop. Drops it if the client is closed.
   void post(std::move_only_function<void()> task) const;

@@ -1,6 +1,7 @@
 // The tillerkv client. Requires C++23. See docs/client.md.
 #pragma once
 
+#include "tillerkv/actor_host.h"
 #include "tillerkv/database.h"
 #include "tillerkv/error.h"
 #include "tillerkv/future.h"

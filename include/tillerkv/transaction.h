@@ -12,6 +12,8 @@
 
 namespace tillerkv {
 
+class ActorHost;
+
 struct BeginOptions {
   // Reads at the newest version that the node knows, which saves a round trip to the leader. The reads may then miss
   // acknowledged commits, and are provisional until the commit succeeds.
@@ -135,6 +137,7 @@ class Transaction : public Reader {
   void abandon_run() const;
 
  private:
+  friend ActorHost;
   friend QueueConsumer;
   friend RunRecord;
 };
@@ -198,6 +201,21 @@ FunctionResult run_synchronously(Result<Transaction> first_attempt, Function& fu
   }
 }
 
+template <typename Function>
+auto run_attempts(Result<Transaction> first_attempt, Function&& function) {
+  using FunctionResult = std::invoke_result_t<Function&, Transaction&>;
+  if constexpr (kIsFuture<FunctionResult>) {
+#if defined(__GNUC__) && !defined(__clang__) && __GNUC__ < 13
+    static_assert(std::is_lvalue_reference_v<Function> || std::is_trivially_destructible_v<Function>,
+                  "g++ 12 destroys a temporary lambda inside co_await twice: store the lambda in a variable");
+#endif
+    return log_unseen_failure(run_asynchronously<typename FunctionResult::ValueType>(std::move(first_attempt),
+                                                                                     std::forward<Function>(function)));
+  } else {
+    return run_synchronously<FunctionResult>(std::move(first_attempt), function);
+  }
+}
+
 }  // namespace detail
 
 // The operations that Database and Session share.
@@ -218,14 +236,14 @@ class TransactionSource {
   // - A function that returns Result<T> runs on the calling thread, and `run` blocks and returns Result<T>.
   template <typename Function>
   auto run(Function&& function, Timeout timeout = kDefaultTimeout) const {
-    return run_attempts(begin_run(timeout), std::forward<Function>(function));
+    return detail::run_attempts(begin_run(timeout), std::forward<Function>(function));
   }
   // Also fills `record`.
   template <typename Function>
   auto run(Function&& function, const RunRecord& record, Timeout timeout = kDefaultTimeout) const {
     Result<Transaction> attempt = begin_run(timeout);
     if (Result<void> attached = record.attach_run(*attempt); !attached) attempt = std::unexpected(attached.error());
-    return run_attempts(std::move(attempt), std::forward<Function>(function));
+    return detail::run_attempts(std::move(attempt), std::forward<Function>(function));
   }
 
   // Calls `handler(Transaction&, const QueueMessage&)`, which returns Future<void>, for each message of `queue` that is
@@ -245,21 +263,6 @@ class TransactionSource {
  private:
   friend Derived;
   TransactionSource() = default;
-
-  template <typename Function>
-  static auto run_attempts(Result<Transaction> first_attempt, Function&& function) {
-    using FunctionResult = std::invoke_result_t<Function&, Transaction&>;
-    if constexpr (detail::kIsFuture<FunctionResult>) {
-#if defined(__GNUC__) && !defined(__clang__) && __GNUC__ < 13
-      static_assert(std::is_lvalue_reference_v<Function> || std::is_trivially_destructible_v<Function>,
-                    "g++ 12 destroys a temporary lambda inside co_await twice: store the lambda in a variable");
-#endif
-      return detail::log_unseen_failure(detail::run_asynchronously<typename FunctionResult::ValueType>(
-          std::move(first_attempt), std::forward<Function>(function)));
-    } else {
-      return detail::run_synchronously<FunctionResult>(std::move(first_attempt), function);
-    }
-  }
 };
 
 }  // namespace tillerkv

@@ -133,6 +133,14 @@ void ClientCore::run_after_close(Task task) {
   task();
 }
 
+Future<void> sleep_for(ClientCore& core, Timeout delay) {
+  return core.start_operation<void>([&core, time = core.compute_deadline(delay)](Promise<void> promise) {
+    core.get_delays().schedule_task(time, [&core, promise = std::move(promise)] {
+      promise.set_result(core.is_closed() ? std::unexpected(make_closed_error()) : Result<void>());
+    });
+  });
+}
+
 Result<std::vector<std::string>> validate_connect_arguments(std::string_view addresses, const ConnectOptions& options) {
   if (options.idle_timeout < kMinIdleTimeout || options.idle_timeout > kMaxIdleTimeout) {
     return make_error(ErrorCode::invalid_argument, "idle_timeout {} ms is outside {} to {} ms",

@@ -42,7 +42,7 @@ struct LoopUnlocker {
 };
 
 // The state that a client's transactions share. A closed core no longer uses its loop, and may outlive it.
-class ClientCore {
+class ClientCore : public std::enable_shared_from_this<ClientCore> {
  public:
   // Call on `loop`, or before it runs. `thread` is null if all calls are made on the loop.
   // `parent` is the core that this one replaces in a forked child. `renewal_loop` renews the owner leases.
@@ -181,6 +181,9 @@ class ClientOwner {
 
 // Checks the arguments of `connect`, and returns the parsed addresses.
 Result<std::vector<std::string>> validate_connect_arguments(std::string_view addresses, const ConnectOptions& options);
+
+// Completes on the loop after `delay`. Fails if the client closes.
+Future<void> sleep_for(ClientCore& core, Timeout delay);
 
 template <typename T>
 Future<T> make_failed_future(Error error) {

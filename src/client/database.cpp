@@ -1,10 +1,12 @@
 // The public handles Database and Session.
 #include "tillerkv/database.h"
 
+#include "client/host/actor_names.h"
 #include "client/session/fence_watch.h"
 #include "client/session/session_pipeline.h"
 #include "client/transaction/run_step.h"
 #include "client/transaction/version_read.h"
+#include "common/test_hooks.h"
 
 namespace tillerkv {
 namespace {
@@ -154,24 +156,23 @@ Future<void> Database::acknowledge_outcomes(std::string_view client_id, std::uin
   if (Result<void> valid = client::validate_commit_id(client_id, sequence); !valid) {
     return make_failed_future<void>(std::move(valid.error()));
   }
-  return send_request<void>(*owner_->get_core(),
-                            make_leader_request(proto::CommitRequest::ACKNOWLEDGE, client_id, sequence), timeout,
-                            [](Response& response) -> Result<void> {
-                              if (response.error) return std::unexpected(std::move(*response.error));
-                              return {};
-                            });
+  proto::Message message = make_leader_request(proto::CommitRequest::ACKNOWLEDGE, client_id, sequence);
+  // H3. The lower sequences of a pooled ID belong to other actors. Any generation may acknowledge a range.
+  if (client::is_host_name(client_id) && is_safeguard_enabled("pooled_acknowledgement")) {
+    proto::CommitRequest& request = *message.mutable_commit_request();
+    request.set_generation(1);
+    request.set_delivered_first(sequence);
+    request.set_delivered_last(sequence);
+  }
+  return send_request<void>(*owner_->get_core(), std::move(message), timeout, [](Response& response) -> Result<void> {
+    if (response.error) return std::unexpected(std::move(*response.error));
+    return {};
+  });
 }
 
 void Database::post(std::move_only_function<void()> task) const { owner_->get_core()->post_task(std::move(task)); }
 
-Future<void> Database::sleep_for(Timeout delay) const {
-  ClientCore& core = *owner_->get_core();
-  return core.start_operation<void>([&core, time = core.compute_deadline(delay)](Promise<void> promise) {
-    core.get_delays().schedule_task(time, [&core, promise = std::move(promise)] {
-      promise.set_result(core.is_closed() ? std::unexpected(client::make_closed_error()) : Result<void>());
-    });
-  });
-}
+Future<void> Database::sleep_for(Timeout delay) const { return client::sleep_for(*owner_->get_core(), delay); }
 
 ClientStatistics Database::get_statistics() const {
   const client::Counters& counters = owner_->get_core()->get_counters();

@@ -51,6 +51,11 @@ foreach(safeguard claim_version exclusive_claim fence_by_lease lease_path_search
   add_test(NAME safeguard_${safeguard}
            COMMAND simulator --owner-leases --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()
+add_test(NAME simulation_actor_host_seeds COMMAND simulator --actor-hosts --count ${control_seed_count})
+foreach(safeguard group_row_read pooled_acknowledgement request_floor request_lookup skip_own_pooled_ids)
+  add_test(NAME safeguard_${safeguard}
+           COMMAND simulator --actor-hosts --count 2000 --jobs 2 --disable-safeguard ${safeguard})
+endforeach()
 math(EXPR import_seed_count "${seed_count} / 5")
 add_test(NAME simulation_import_seeds COMMAND simulator --imports --count ${import_seed_count})
 foreach(safeguard archive_slice_version import_emptiness import_totals)

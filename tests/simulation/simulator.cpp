@@ -193,6 +193,7 @@ int main(int argc, char** argv) {
   app.add_option("--disable-safeguard", disabled_safeguard,
                  "Omit a safety rule, and succeed only if a seed fails that passes with it");
   app.add_flag("--actors", options.focus.has_actors, "Run mostly cached sessions in every seed");
+  app.add_flag("--actor-hosts", options.focus.has_actor_hosts, "Run actor hosts in every seed");
   app.add_flag("--zones", options.focus.has_zone_faults, "Fail one whole zone at a time in every seed");
   app.add_flag("--owner-leases", options.focus.has_owner_leases, "Run engines with owner leases in every seed");
   app.add_flag("--imports", options.focus.has_imports, "Run imports and prefix restores in every seed");

@@ -15,6 +15,7 @@ Report check_history(const History& history, const CheckOptions& options) {
   Report report;
   const Decisions decisions = check_outcomes(history, report);
   check_sessions(history, decisions, check_ownership(history, decisions, options, report), report);
+  check_actor_hosts(history, decisions, report);
   check_reads(history, decisions, check_real_time_order(history, decisions, report), report);
   check_conflicts(history, decisions, report);
   check_conflict_history(history, decisions, options, report);

@@ -18,6 +18,8 @@
 //                              discarded before its acknowledgement. A fenced session commits nothing, only a newer
 //                              session fences, and a session's commits take effect in order. The calls of a cached
 //                              session take effect at most once and in call order, and return no result after a fence.
+//                              So do those of an actor on each host. An actor commits only on the host that its group's
+//                              row names, and a request ID takes effect at most once and always has the same result.
 //   P5 availability            Within every 10 s, some write is both sent and acknowledged. The reads of an open
 //                              snapshot never fail. Neither do stale snapshots and those at an explicit version, and
 //                              some complete within each outage of 2 s or more. The downtime of restart-all is
@@ -107,8 +109,9 @@ struct Report {
   std::uint64_t cached_call_count = 0;  // Calls of cached sessions that took effect, also read-only ones.
   std::uint64_t feed_change_count = 0;  // Changes of feeds that equal their commits.
   std::uint64_t owner_lease_count = 0;
-  std::uint64_t epoch_count = 0;  // Distinct epochs in the committed log.
-  std::vector<Outage> outages;    // Ascending by `begin`; filled if checks_availability is set.
+  std::uint64_t hosted_commit_count = 0;  // Commits of actors whose host was compared with the directory.
+  std::uint64_t epoch_count = 0;          // Distinct epochs in the committed log.
+  std::vector<Outage> outages;            // Ascending by `begin`; filled if checks_availability is set.
   std::vector<Exclusion> exclusions;
 
   Verdict& get_verdict(Promise promise) { return verdicts[static_cast<std::size_t>(promise)]; }

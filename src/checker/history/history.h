@@ -19,6 +19,9 @@ using Rows = std::vector<std::pair<std::string, std::string>>;
 // True for a sequence that a session has assigned, rather than a caller.
 constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > std::uint64_t{1} << 63; }
 
+// True for a client ID of an actor host, whose acknowledgements concern only one sequence each.
+constexpr bool is_pooled_id(std::string_view client_id) { return client_id.starts_with("~host/"); }
+
 // The numbers of all enumerators in this file are part of the file format.
 enum class OperationKind : std::uint8_t {
   get,
@@ -73,6 +76,8 @@ enum class EventKind : std::uint8_t {
   watch,
   // get_cached_snapshot, and the reads through it. `sequence` is the session's last_committed_sequence at the call.
   cached_snapshot,
+  // At `version`, the directory names `lease_id` as the owner of `actor_id`.
+  actor_owner,
 };
 
 enum class Outcome : std::uint8_t {
@@ -124,6 +129,11 @@ struct Event {
   std::uint64_t lease_id = 0;
   std::uint64_t expected_owner_id = 0;
   std::uint64_t generation = 0;
+  // A call through the actor host with `lease_id`. Its session_id stands for the host and the actor.
+  std::string actor_id;
+  // With a request ID: the result that the function has returned, or that the call has found stored.
+  std::string request_id;
+  std::optional<std::string> request_result;
 };
 
 // What a call has shown of an owner lease, or may do to it.

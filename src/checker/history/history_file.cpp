@@ -30,12 +30,19 @@ std::string encode_event(const Event& event) {
   encode_integer(payload, event.lease_id);
   encode_integer(payload, event.expected_owner_id);
   encode_integer(payload, event.generation);
+  if (event.actor_id.empty()) return payload;
+  encode_string(payload, event.actor_id);
+  encode_string(payload, event.request_id);
+  if (event.request_result) encode_string(payload, *event.request_result);
   return payload;
 }
 
 Event decode_event(Decoder decoder) {
   const auto decode_optional_field = [&] { return decoder.is_at_end() ? 0 : decoder.decode_integer(); };
-  return {.kind = decoder.decode_enumerator(EventKind::cached_snapshot),
+  const auto decode_optional_string = [&] {
+    return decoder.is_at_end() ? std::nullopt : std::optional<std::string>(decoder.decode_string());
+  };
+  return {.kind = decoder.decode_enumerator(EventKind::actor_owner),
           .outcome = decoder.decode_enumerator(Outcome::discarded),
           .invocation = static_cast<Time>(decoder.decode_integer()),
           .completion = static_cast<Time>(decoder.decode_integer()),
@@ -50,10 +57,13 @@ Event decode_event(Decoder decoder) {
           .call_index = decode_optional_field(),
           .has_cached_reads = decode_optional_field() != 0,
           .is_too_old = decode_optional_field() != 0,
-          .annotation = std::string(decoder.is_at_end() ? "" : decoder.decode_string()),
+          .annotation = decode_optional_string().value_or(""),
           .lease_id = decode_optional_field(),
           .expected_owner_id = decode_optional_field(),
-          .generation = decode_optional_field()};
+          .generation = decode_optional_field(),
+          .actor_id = decode_optional_string().value_or(""),
+          .request_id = decode_optional_string().value_or(""),
+          .request_result = decode_optional_string()};
 }
 
 std::string encode_record(const CommittedRecord& record) {

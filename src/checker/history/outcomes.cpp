@@ -30,6 +30,11 @@ bool is_delivered_by_session(std::span<const Event* const> events) {
          });
 }
 
+bool covers_sequence(const Event& acknowledgement, const Event& event) {
+  return is_pooled_id(event.client_id) ? acknowledgement.sequence == event.sequence
+                                       : acknowledgement.sequence >= event.sequence;
+}
+
 class OutcomeChecker {
  public:
   OutcomeChecker(const History& history, Report& report) : history_(history), report_(report) {}
@@ -145,7 +150,7 @@ class OutcomeChecker {
   // Returns a call that discarded the sequence of `event` before `event` was invoked, or null.
   const Event* find_earlier_acknowledgement(const Event& event) const {
     for (const Event* call : get_acknowledgements(event)) {
-      if (call->outcome == Outcome::succeeded && call->sequence >= event.sequence &&
+      if (call->outcome == Outcome::succeeded && covers_sequence(*call, event) &&
           call->completion + history_.clock_uncertainty < event.invocation) {
         return call;
       }
@@ -155,7 +160,7 @@ class OutcomeChecker {
 
   void check_discard(const Event& event) {
     for (const Event* call : get_acknowledgements(event)) {
-      if (call->sequence >= event.sequence && call->invocation <= event.completion + history_.clock_uncertainty) return;
+      if (covers_sequence(*call, event) && call->invocation <= event.completion + history_.clock_uncertainty) return;
     }
     add_violation(report_, Promise::exactly_once, "an outcome was discarded before its acknowledgement: ", event);
   }

@@ -99,8 +99,10 @@ class OwnershipChecker {
     }
   }
 
-  // A call of a session that succeeds shows that the session's lease was live after its invocation.
+  // A call of a session or an actor host that succeeds shows that its lease was live after its invocation.
   void add_success(const Event& event) {
+    if (!event.actor_id.empty())
+      return add_fact({LeaseFact::Kind::is_live, event.invocation, event.lease_id, 0, event.label});
     const auto claim = claims_.find(event.session_id);
     if (claim == claims_.end()) return;
     add_fact({LeaseFact::Kind::is_live, event.invocation, claim->second->lease_id, 0, event.label});

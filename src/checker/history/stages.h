@@ -40,6 +40,7 @@ std::set<const Event*> check_ownership(const History& history, const Decisions& 
                                        Report& report);
 void check_sessions(const History& history, const Decisions& decisions, const std::set<const Event*>& explained_fences,
                     Report& report);
+void check_actor_hosts(const History& history, const Decisions& decisions, Report& report);
 std::vector<ReadOnlyPosition> check_real_time_order(const History& history, const Decisions& decisions, Report& report);
 void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
                  Report& report);

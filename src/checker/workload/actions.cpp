@@ -4,6 +4,7 @@
 
 #include "checker/workload/actor.h"
 #include "checker/workload/engines.h"
+#include "checker/workload/hosts.h"
 #include "checker/workload/queues.h"
 
 namespace tillerkv::checker {
@@ -14,6 +15,8 @@ constexpr std::uint64_t kSequencesPerClientId = 32;
 }  // namespace
 
 Future<void> Actions::run_engine_group() { return run_engines(recorder_, game_, options_, create_client_id()); }
+
+Future<void> Actions::run_actor_set() { return run_hosts(recorder_, game_, options_, create_client_id()); }
 
 Future<void> Actions::execute_random_action() {
   if (options_.engine_percent != 0 && recorder_.draw_below(100) < options_.engine_percent) return run_engine_group();

@@ -14,6 +14,7 @@ class Actions {
   Future<void> execute_random_action();
   Future<void> read_leaderless_snapshot();
   Future<void> run_engine_group();
+  Future<void> run_actor_set();
 
  private:
   Future<void> execute_transaction(const Source& source);

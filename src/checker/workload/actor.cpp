@@ -35,11 +35,6 @@ class Actor {
   }
 
  private:
-  struct LabeledBody {
-    const char* label;
-    TransactionBody body;
-  };
-
   Future<Source> open_session() {
     SessionOptions options{.cache_ranges = game_.draw_cache_ranges()};
     options.pipeline_depth = kPipelineDepths[recorder_.draw_below(kPipelineDepths.size())];
@@ -55,21 +50,8 @@ class Actor {
     co_return unknown_sequence;
   }
 
-  LabeledBody draw_body() {
-    const std::uint64_t percentile = recorder_.draw_below(100);
-    if (percentile < 2) return {"empty", [](RecordedTransaction&) -> Future<void> { co_return {}; }};
-    if (percentile < 7) return {"throw", std::bind_front(&Game::throw_after_operations, &game_)};
-    if (percentile < 20) return {"read_only", std::bind_front(&Game::read_players, &game_)};
-    if (percentile < 25) return {"control_conflicts", std::bind_front(&Game::control_conflicts, &game_)};
-    if (percentile < 50) return {"mix", std::bind_front(&Game::mix_operations, &game_)};
-    if (percentile < 58) return {"toggle_seat", std::bind_front(&Game::toggle_seat, &game_)};
-    if (percentile < 73) return {"increment", std::bind_front(&Game::increment_counter, &game_)};
-    if (percentile < 88) return {"write_blindly", std::bind_front(&Game::write_blindly, &game_)};
-    return {"trade", std::bind_front(&Game::trade_item, &game_)};
-  }
-
   void start_call(const Source& source) {
-    auto [label, body] = draw_body();
+    auto [label, body] = game_.draw_actor_body();
     if (recorder_.draw_one_in(2)) body = std::bind_front(&Game::count_call, &game_, std::move(body));
     if (recorder_.draw_one_in(16)) {
       transactions_.push_back(recorder_.commit_transaction(source, label, std::move(body)));
@@ -84,7 +66,7 @@ class Actor {
     for (std::uint64_t count = 1 + recorder_.draw_below(recorder_.draw_one_in(16) ? 40 : 6); count > 0; --count) {
       start_call(source);
       if (has_other_writers && recorder_.draw_one_in(3)) {
-        auto [label, body] = draw_body();
+        auto [label, body] = game_.draw_actor_body();
         transactions_.push_back(recorder_.run_transaction(recorder_.draw_source(), label, std::move(body)));
       }
       if (recorder_.draw_one_in(4)) co_await recorder_.sleep_up_to(options_.max_short_timeout);

@@ -48,6 +48,15 @@ std::vector<CacheRange> Game::draw_cache_ranges() {
   return ranges;
 }
 
+std::vector<std::string> Game::draw_prefetch_keys() {
+  std::vector<std::string> keys;
+  for (std::uint64_t count = 1 + recorder_.draw_below(3); count > 0; --count) {
+    const std::string player = draw_player();
+    keys.insert(keys.end(), {player + "wallet", player + "counter", draw_note_key(player), draw_note_key(player)});
+  }
+  return keys;
+}
+
 CacheRange Game::draw_feed_range() {
   CacheRange range{recorder_.draw_one_in(2) ? options_.key_prefix : draw_note_key(draw_player()),
                    recorder_.draw_one_in(2) ? options_.key_prefix + '~' : draw_note_key(draw_player())};
@@ -239,6 +248,19 @@ Future<void> Game::read_players(RecordedReader& reader) {
     AWAIT_OR_RETURN(reads, reader.read_batch({draw_read(draw_player()), draw_read(draw_player())}));
   }
   co_return {};
+}
+
+LabeledBody Game::draw_actor_body() {
+  const std::uint64_t percentile = recorder_.draw_below(100);
+  if (percentile < 2) return {"empty", [](RecordedTransaction&) -> Future<void> { co_return {}; }};
+  if (percentile < 7) return {"throw", std::bind_front(&Game::throw_after_operations, this)};
+  if (percentile < 20) return {"read_only", std::bind_front(&Game::read_players, this)};
+  if (percentile < 25) return {"control_conflicts", std::bind_front(&Game::control_conflicts, this)};
+  if (percentile < 50) return {"mix", std::bind_front(&Game::mix_operations, this)};
+  if (percentile < 58) return {"toggle_seat", std::bind_front(&Game::toggle_seat, this)};
+  if (percentile < 73) return {"increment", std::bind_front(&Game::increment_counter, this)};
+  if (percentile < 88) return {"write_blindly", std::bind_front(&Game::write_blindly, this)};
+  return {"trade", std::bind_front(&Game::trade_item, this)};
 }
 
 TransactionBody Game::create_repeatable_body() {

@@ -12,12 +12,23 @@
 
 namespace tillerkv::checker {
 
+struct LabeledBody {
+  const char* label;
+  TransactionBody body;
+};
+
 class Game {
  public:
   Game(Recorder& recorder, const WorkloadOptions& options) : recorder_(recorder), options_(options) {}
 
   // Returns a copy whose transactions mostly use the rows of one random player.
   Game create_actor_game();
+  // That player's key prefix is the workload's, this ID and a slash.
+  std::string get_actor_id() const {
+    return actor_player_.substr(options_.key_prefix.size(), actor_player_.size() - options_.key_prefix.size() - 1);
+  }
+  // Returns keys that its transactions often read, of any players.
+  std::vector<std::string> draw_prefetch_keys();
   // Returns ranges that cover all or some of that player's rows, and sometimes others. They may overlap.
   std::vector<CacheRange> draw_cache_ranges();
   // Returns all rows, or a range whose bounds divide commits and cleared ranges.
@@ -38,6 +49,8 @@ class Game {
   // Reads, waits, reads again, and writes elsewhere.
   Future<void> hold_open(RecordedTransaction& transaction);
   Future<void> read_players(RecordedReader& reader);
+  // Returns any of the above that an actor calls.
+  LabeledBody draw_actor_body();
   // Returns a body that makes the same writes on every call. It may read too.
   TransactionBody create_repeatable_body();
 

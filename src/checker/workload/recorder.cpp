@@ -131,7 +131,7 @@ Outcome Recorder::record_commit(Event event, const Source& source, const Recorde
                      result.error().message.contains("conflict history") && event.sequence == 0 &&
                      transaction.has_writes() && !source.is_cached;
   // The checker needs an identity only to relate this event to others.
-  if (event.sequence == 0 && (outcome == Outcome::unknown || source.session)) {
+  if (event.sequence == 0 && (outcome == Outcome::unknown || source.session || !event.actor_id.empty())) {
     if (std::optional<CommitId> id = transaction.get_transaction().get_commit_id()) {
       event.client_id = std::move(id->client_id);
       event.sequence = id->sequence;
@@ -185,6 +185,12 @@ Future<std::uint64_t> Recorder::run_cached_call(Source source, const char* label
     return detail::run_asynchronously<void>(first, call_body);
   };
   const Result<void> result = co_await start_call();
+  co_return co_await finish_cached_call(std::move(event), source, attempt, result);
+}
+
+Future<std::uint64_t> Recorder::finish_cached_call(Event event, Source source,
+                                                   const std::optional<RecordedTransaction>& attempt,
+                                                   Result<void> result) {
   if (result) {
     record_commit(std::move(event), source, *attempt, get_serial_version(*attempt));
     co_return 0;
@@ -195,6 +201,7 @@ Future<std::uint64_t> Recorder::run_cached_call(Source source, const char* label
     co_return 0;
   }
   if (error.code == ErrorCode::unknown_outcome && attempt && attempt->has_writes()) {
+    event.client_id = error.client_id;
     event.sequence = error.sequence;
     record_commit(std::move(event), source, *attempt, std::unexpected(error));
     // At once, get_outcome mostly races against the commit. Later, it finds the outcome that the session has kept.
@@ -202,7 +209,9 @@ Future<std::uint64_t> Recorder::run_cached_call(Source source, const char* label
     co_await resolve_outcome({error.client_id, error.sequence});
     co_return error.sequence;
   }
-  if (!error.is_retryable && error.code != ErrorCode::session_fenced && error.code != ErrorCode::closed) {
+  if (!error.is_retryable &&
+      error.code != (event.actor_id.empty() ? ErrorCode::session_fenced : ErrorCode::not_owner) &&
+      error.code != ErrorCode::closed) {
     note_unexpected_error(event, "error that is not retryable, without pending writes", error);
   }
   note_error(event, error);

@@ -98,6 +98,9 @@ class Recorder {
   // Calls `run` of a cached session, and sometimes cancels it. Resolves an unknown outcome, and yields its sequence, or
   // 0.
   Future<std::uint64_t> run_cached_call(Source source, const char* label, TransactionBody body);
+  // Records the result of a call whose last attempt, if any, is `attempt`, like run_cached_call.
+  Future<std::uint64_t> finish_cached_call(Event event, Source source,
+                                           const std::optional<RecordedTransaction>& attempt, Result<void> result);
   // Calls `begin` and `commit` once, then resolves an unknown outcome.
   Future<void> commit_transaction(Source source, const char* label, TransactionBody body);
   // Calls `begin` and `commit` with a caller-owned ID, and does not resolve the outcome.
@@ -144,12 +147,13 @@ class Recorder {
   // The first error that no fault explains.
   const std::optional<Error>& get_unexpected_error() const { return unexpected_error_; }
 
- private:
   Event start_event(EventKind kind, const char* label, const CommitId& id = {}) const;
+  void finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome);
+
+ private:
   Event start_transaction_event(const Source& source, const char* label) const;
   void note_error(Event& event, const Error& error);
   void note_unexpected_error(const Event& event, std::string_view description, const Error& error);
-  void finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome);
   // The application error of `run` counts as a read-only transaction, and the writes of `attempt` must not take effect.
   void record_application_error(Event event, const RecordedTransaction& attempt, const Error& error);
   Outcome record_commit(Event event, const Source& source, const RecordedTransaction& transaction,

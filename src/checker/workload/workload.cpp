@@ -74,7 +74,9 @@ class Workload::Implementation {
         feed_arrivals_(loop, options_.feed_count > 0 ? kFeedStartsPerSecond : 0, options_.feed_count,
                        [this] { return run_feed(recorder_, options_, game_.draw_feed_range()); }),
         engine_arrivals_(loop, options_.engine_group_count > 0 ? kEngineGroupStartsPerSecond : 0,
-                         options_.engine_group_count, [this] { return actions_.run_engine_group(); }) {
+                         options_.engine_group_count, [this] { return actions_.run_engine_group(); }),
+        host_arrivals_(loop, options_.actor_set_count > 0 ? kEngineGroupStartsPerSecond : 0, options_.actor_set_count,
+                       [this] { return actions_.run_actor_set(); }) {
     if (!options_.get_time) options_.get_time = [&loop] { return loop.get_time().time_since_epoch().count(); };
   }
 
@@ -84,6 +86,7 @@ class Workload::Implementation {
     import_arrivals_.start_arrivals();
     feed_arrivals_.start_arrivals();
     engine_arrivals_.start_arrivals();
+    host_arrivals_.start_arrivals();
   }
 
   Future<void> stop_actions(Duration timeout) {
@@ -92,6 +95,7 @@ class Workload::Implementation {
     import_arrivals_.stop_arrivals();
     feed_arrivals_.stop_arrivals();
     engine_arrivals_.stop_arrivals();
+    host_arrivals_.stop_arrivals();
     recorder_.set_deadline(loop_.get_time() + timeout);
     while (get_active_count() > 0 && !recorder_.is_expired()) co_await recorder_.sleep_up_to(kMaxPollDelay);
     if (const std::optional<Error>& error = recorder_.get_unexpected_error()) co_return std::unexpected(*error);
@@ -119,7 +123,7 @@ class Workload::Implementation {
   std::size_t get_active_count() const {
     return action_arrivals_.get_active_count() + snapshot_arrivals_.get_active_count() +
            import_arrivals_.get_active_count() + feed_arrivals_.get_active_count() +
-           engine_arrivals_.get_active_count();
+           engine_arrivals_.get_active_count() + host_arrivals_.get_active_count();
   }
 
   EventLoop& loop_;
@@ -132,6 +136,7 @@ class Workload::Implementation {
   ArrivalProcess import_arrivals_;
   ArrivalProcess feed_arrivals_;
   ArrivalProcess engine_arrivals_;
+  ArrivalProcess host_arrivals_;
 };
 
 Workload::Workload(EventLoop& loop, std::vector<Database> databases, WorkloadOptions options, History& history)

@@ -30,6 +30,8 @@ struct WorkloadOptions {
   // The number of such groups of engines that run at a time in addition. Each watches all leases, so a share of a high
   // rate would cause a quadratic load.
   std::size_t engine_group_count = 0;
+  // The number of actor sets that run at a time, each on several actor hosts.
+  std::size_t actor_set_count = 0;
   // At most one import runs at a time.
   double imports_per_second = 0;
   // The number of change feeds that run at a time.

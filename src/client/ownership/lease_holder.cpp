@@ -28,7 +28,8 @@ Future<OwnerLease> LeaseHolder::open_lease(std::string name, LeaseOptions option
   request.mutable_ownership()->set_value(static_cast<const std::string&>(options.value));
   request.mutable_ownership()->set_ttl_ms(to_milliseconds(options.ttl));
   // The TTL starts with the decision, however long its reply takes.
-  renewer_.add_lease(token, options.ttl);
+  const auto confirmed_time = std::make_shared<std::atomic<Instant>>(core_.get_loop().get_time());
+  renewer_.add_lease(token, options.ttl, confirmed_time);
   Result<proto::Message> reply = make_error(ErrorCode::conflict, "");
   while (!reply && reply.error().code == ErrorCode::conflict) {
     // A newer snapshot_version would let an abandoned call end its successor's lease.
@@ -47,8 +48,8 @@ Future<OwnerLease> LeaseHolder::open_lease(std::string name, LeaseOptions option
     renewer_.remove_lease(token);
     co_return std::unexpected(std::move(record.error()));
   }
-  const auto lease =
-      std::make_shared<LeaseState>(core, token, std::move(*record), options.renew == LeaseRenewal::manual);
+  const auto lease = std::make_shared<LeaseState>(core, token, std::move(*record),
+                                                  options.renew == LeaseRenewal::manual, options.ttl, confirmed_time);
   leases_.emplace(lease->record.id, lease);
   if (lease->is_manual) renewer_.require_calls(token, lease->renew_call_count);
   lease->record.is_live ? watch_for_end(lease, reply->commit_reply().lease_row()) : handle_lease_end(lease->record.id);

@@ -13,11 +13,15 @@ namespace tillerkv::client {
 struct LeaseState {
   static const std::shared_ptr<LeaseState>& get_state(const OwnerLease& lease) { return lease.state_; }
   Error make_end_error() const { return format_error(ErrorCode::lease_ended, "lease {} has ended", record.id); }
+  // H8. From this time on, the lease may have ended without notice, unless a later renewal is confirmed.
+  Instant get_unconfirmed_time() const { return confirmed_time->load() + ttl; }
 
   const std::shared_ptr<ClientCore> core;
   const std::uint64_t token;
   const LeaseRecord record;
   const bool is_manual;
+  const Duration ttl;
+  const LeaseRenewer::ConfirmedTime confirmed_time;
   const LeaseRenewer::CallCount renew_call_count = std::make_shared<std::atomic<std::uint64_t>>(0);
   std::atomic<bool> is_ended = false;
   std::atomic<bool> is_abandoned = false;  // The client has closed.

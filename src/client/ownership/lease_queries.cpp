@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/host/actor_names.h"
 #include "client/loop_stream.h"
 #include "protocol/ownership_rows.h"
 #include "protocol/rows.h"
@@ -12,7 +13,7 @@ namespace {
 
 constexpr Duration kWatchRetryDelay = 100ms;
 
-// Reads system rows at one version. Its methods run one at a time.
+// Reads system rows at one version.
 struct RowReader {
   using RowVisitor = std::function<Result<void>(std::string_view key, std::string_view value)>;
 
@@ -62,62 +63,21 @@ struct RowReader {
   Version version = 0;
 };
 
-struct LeaseListing {
-  std::vector<LeaseRecord> records;
-  std::string head_row;  // Empty before the first lease.
-};
-
 std::uint64_t decode_last_event_number(const std::string& head_row) {
   proto::OwnerLeaseHead head;
   return head.ParseFromString(head_row) ? head.last_event_number() : 0;
 }
 
-Future<LeaseListing> read_lease_table(RowReader reader) {
-  LeaseListing listing;
-  std::set<std::uint64_t> owner_ids;
-  static_assert(kSessionCountPrefix < kLeaseRowPrefix);
-  const auto add_row = [&](std::string_view key, std::string_view value) -> Result<void> {
-    if (key == kLeaseHeadKey) listing.head_row = value;
-    if (key.starts_with(kSessionCountPrefix)) owner_ids.insert(decode_key_number(kSessionCountPrefix, key));
-    if (!key.starts_with(kLeaseRowPrefix)) return {};
-    Result<LeaseRecord> record = decode_lease_record(value);
-    RETURN_IF_ERROR(record);
-    // A restore leaves the rows of ended leases that own nothing.
-    if (record->is_live || owner_ids.contains(record->id)) listing.records.push_back(std::move(*record));
-    return {};
-  };
-  Result<void> result = co_await reader.confirm_version();
-  if (result) result = co_await reader.scan_rows(get_prefix_range(std::string(kLeaseTablePrefix)), add_row);
-  if (!result) co_return std::unexpected(std::move(result.error()));
-  co_return listing;
+void remove_host_leases(std::vector<LeaseRecord>& records) {
+  std::erase_if(records, [](const LeaseRecord& record) { return is_host_name(record.name); });
 }
 
 // Waits until the head differs from `head_row`, and yields the events since then. Call it on the loop.
-Future<LeaseListing> read_lease_events(std::shared_ptr<ClientCore> core, std::string head_row,
-                                       std::stop_token stop_token) {
-  std::uint64_t next_number = decode_last_event_number(head_row) + 1;
-  const Result<Version> version = co_await core->get_watches().watch_value(
-      std::string(kLeaseHeadKey), head_row.empty() ? std::nullopt : std::optional(head_row),
-      {.timeout = Timeout::max(), .stop_token = stop_token});
+Future<LeaseListing> await_lease_events(std::shared_ptr<ClientCore> core, std::string head_row,
+                                        std::stop_token stop_token) {
+  const Result<Version> version = co_await watch_lease_head(*core, head_row, stop_token);
   if (!version) co_return std::unexpected(classify_unapplied_error(version.error()));
-  const RowReader reader{core, core->compute_deadline(kDefaultTimeout), *version};
-  Result<std::string> new_head_row = co_await reader.read_value(std::string(kLeaseHeadKey));
-  if (!new_head_row) co_return std::unexpected(std::move(new_head_row.error()));
-  LeaseListing listing{.head_row = std::move(*new_head_row)};
-  const std::uint64_t end_number = decode_last_event_number(listing.head_row) + 1;
-  const Result<void> scanned = co_await reader.scan_rows(
-      {make_numbered_key(kLeaseEventPrefix, next_number), make_numbered_key(kLeaseEventPrefix, end_number)},
-      [&](std::string_view /*key*/, std::string_view value) -> Result<void> {
-        Result<LeaseRecord> record = decode_lease_record(value);
-        RETURN_IF_ERROR(record);
-        listing.records.push_back(std::move(*record));
-        return {};
-      });
-  if (!scanned) co_return std::unexpected(scanned.error());
-  if (listing.records.size() == end_number - next_number) co_return listing;
-  co_return make_error(ErrorCode::transaction_too_old,
-                       "the reader of watch_leases is {} events behind, and the cluster retains {}; call it again",
-                       end_number - next_number, kRetainedLeaseEventCount);
+  co_return co_await read_lease_events(std::move(core), std::move(head_row), *version);
 }
 
 // It reads only while its reader waits, because the cluster retains the events.
@@ -128,8 +88,8 @@ class LeaseWatch final : public LoopStream<LeaseRecord> {
   // The first call may be on any thread.
   void start_read() {
     Future<LeaseListing> listing = head_row_
-                                       ? read_lease_events(get_core(), *head_row_, stop_source_.get_token())
-                                       : read_lease_table({get_core(), get_core()->compute_deadline(kDefaultTimeout)});
+                                       ? await_lease_events(get_core(), *head_row_, stop_source_.get_token())
+                                       : read_lease_table(get_core(), get_core()->compute_deadline(kDefaultTimeout));
     listing.then([this, self = shared_from_this()](Result<LeaseListing> result) {
       get_core()->post_task([this, self, result = std::move(result)]() mutable { handle_listing(std::move(result)); });
     });
@@ -149,6 +109,7 @@ class LeaseWatch final : public LoopStream<LeaseRecord> {
   void handle_listing(Result<LeaseListing> listing) {
     if (get_core()->is_closed()) return;
     if (listing) {
+      remove_host_leases(listing->records);
       std::ranges::move(listing->records, std::back_inserter(records_));
       head_row_ = std::move(listing->head_row);
     } else if (!listing.error().is_retryable) {
@@ -184,9 +145,64 @@ Future<proto::Message> send_request(const std::shared_ptr<ClientCore>& core, pro
   });
 }
 
+std::uint64_t LeaseListing::get_last_event_number() const { return decode_last_event_number(head_row); }
+
+Future<LeaseListing> read_lease_table(std::shared_ptr<ClientCore> core, Instant deadline) {
+  RowReader reader{std::move(core), deadline};
+  LeaseListing listing;
+  std::set<std::uint64_t> owner_ids;
+  static_assert(kSessionCountPrefix < kLeaseRowPrefix);
+  const auto add_row = [&](std::string_view key, std::string_view value) -> Result<void> {
+    if (key == kLeaseHeadKey) listing.head_row = value;
+    if (key.starts_with(kSessionCountPrefix)) owner_ids.insert(decode_key_number(kSessionCountPrefix, key));
+    if (!key.starts_with(kLeaseRowPrefix)) return {};
+    Result<LeaseRecord> record = decode_lease_record(value);
+    RETURN_IF_ERROR(record);
+    // A restore leaves the rows of ended leases that own nothing.
+    if (record->is_live || owner_ids.contains(record->id)) listing.records.push_back(std::move(*record));
+    return {};
+  };
+  Result<void> result = co_await reader.confirm_version();
+  if (result) result = co_await reader.scan_rows(get_prefix_range(std::string(kLeaseTablePrefix)), add_row);
+  if (!result) co_return std::unexpected(std::move(result.error()));
+  listing.version = reader.version;
+  co_return listing;
+}
+
+Future<Version> watch_lease_head(ClientCore& core, const std::string& head_row, const std::stop_token& stop_token) {
+  return core.get_watches().watch_value(std::string(kLeaseHeadKey),
+                                        head_row.empty() ? std::nullopt : std::optional(head_row),
+                                        {.timeout = Timeout::max(), .stop_token = stop_token});
+}
+
+Future<LeaseListing> read_lease_events(std::shared_ptr<ClientCore> core, std::string head_row, Version version) {
+  const std::uint64_t next_number = decode_last_event_number(head_row) + 1;
+  const RowReader reader{core, core->compute_deadline(kDefaultTimeout), version};
+  LeaseListing listing{.version = version};
+  const auto add_event = [&](std::string_view /*key*/, std::string_view value) -> Result<void> {
+    Result<LeaseRecord> record = decode_lease_record(value);
+    RETURN_IF_ERROR(record);
+    listing.records.push_back(std::move(*record));
+    return {};
+  };
+  Future<std::string> head = reader.read_value(std::string(kLeaseHeadKey));
+  const Result<void> scanned = co_await reader.scan_rows(
+      {make_numbered_key(kLeaseEventPrefix, next_number), get_prefix_end(kLeaseEventPrefix)}, add_event);
+  Result<std::string> new_head_row = co_await head;
+  if (!scanned) co_return std::unexpected(scanned.error());
+  if (!new_head_row) co_return std::unexpected(std::move(new_head_row.error()));
+  listing.head_row = std::move(*new_head_row);
+  const std::uint64_t event_count = listing.get_last_event_number() + 1 - next_number;
+  if (listing.records.size() == event_count) co_return listing;
+  co_return make_error(ErrorCode::transaction_too_old,
+                       "the reader of watch_leases is {} events behind, and the cluster retains {}; call it again",
+                       event_count, kRetainedLeaseEventCount);
+}
+
 Future<std::vector<LeaseRecord>> list_leases(std::shared_ptr<ClientCore> core, Instant deadline) {
-  Result<LeaseListing> listing = co_await read_lease_table({std::move(core), deadline});
+  Result<LeaseListing> listing = co_await read_lease_table(std::move(core), deadline);
   if (!listing) co_return std::unexpected(std::move(listing.error()));
+  remove_host_leases(listing->records);
   co_return std::move(listing->records);
 }
 

@@ -20,9 +20,9 @@ constexpr Duration kIdleTimeout = 1s;
 
 }  // namespace
 
-void LeaseRenewer::add_lease(std::uint64_t token, Duration ttl) {
+void LeaseRenewer::add_lease(std::uint64_t token, Duration ttl, ConfirmedTime confirmed_time) {
   if (!round_timer_) round_timer_ = loop_.create_timer([this] { start_round(); });
-  leases_.try_emplace(token, ttl);
+  leases_.try_emplace(token, ttl, std::move(confirmed_time));
   if (loop_.get_time() + compute_renewal_interval(ttl) < round_time_) start_round();
 }
 
@@ -136,14 +136,21 @@ void LeaseRenewer::send_renewal(Path& path, std::uint64_t token, Lease& lease) {
   request.mutable_ownership()->set_token(token);
   request.mutable_ownership()->set_send_time_us(now.time_since_epoch() / 1us);
   path.is_awaiting_confirmation = true;
+  path.unanswered_renewals.emplace_back(token, now);
   path.channel->send_message(message);
 }
 
 void LeaseRenewer::handle_reply(Path& path, const proto::CommitReply& reply) {
+  const auto renewal =
+      std::ranges::find(path.unanswered_renewals, reply.id(), &std::pair<std::uint64_t, Instant>::first);
+  if (renewal == path.unanswered_renewals.end()) return;
+  const Instant send_time = renewal->second;
+  path.unanswered_renewals.erase(renewal);
   if (reply.has_error()) return;
   path.is_awaiting_confirmation = false;
   if (const auto lease = leases_.find(reply.id()); lease != leases_.end()) {
     lease->second.confirmed_call_count = lease->second.sent_call_count;
+    *lease->second.confirmed_time = std::max(lease->second.confirmed_time->load(), send_time);
   }
 }
 

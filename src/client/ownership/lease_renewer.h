@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -15,6 +16,8 @@ namespace tillerkv::client {
 class LeaseRenewer {
  public:
   using CallCount = std::shared_ptr<std::atomic<std::uint64_t>>;
+  // When the newest renewal that a leader has confirmed was sent.
+  using ConfirmedTime = std::shared_ptr<std::atomic<Instant>>;
 
   struct Nodes {
     Identity identity;  // Of the client.
@@ -25,7 +28,7 @@ class LeaseRenewer {
   explicit LeaseRenewer(EventLoop& loop) : loop_(loop) {}
 
   void set_nodes(const Nodes& nodes) { nodes_ = nodes; }
-  void add_lease(std::uint64_t token, Duration ttl);
+  void add_lease(std::uint64_t token, Duration ttl, ConfirmedTime confirmed_time);
   // From now on, renews only until a leader has confirmed the newest value of `call_count`, and for at most one TTL.
   // Null: always renews.
   void require_calls(std::uint64_t token, CallCount call_count);
@@ -34,6 +37,7 @@ class LeaseRenewer {
  private:
   struct Lease {
     Duration ttl;
+    ConfirmedTime confirmed_time;
     CallCount call_count{};
     std::uint64_t sent_call_count = 0;
     std::uint64_t confirmed_call_count = 0;
@@ -46,6 +50,7 @@ class LeaseRenewer {
     Instant start_time;
     std::unique_ptr<Channel> channel;
     bool is_awaiting_confirmation = false;  // None has arrived since the last renewal was sent.
+    std::deque<std::pair<std::uint64_t, Instant>> unanswered_renewals{};  // Tokens and send times, oldest first.
   };
 
   void start_round();

@@ -1,4 +1,5 @@
 // The public handle OwnerLease, and the methods of Database that concern owner leases.
+#include "client/host/actor_names.h"
 #include "client/ownership/lease_queries.h"
 #include "client/session/session_services.h"
 #include "protocol/ownership_rows.h"
@@ -53,9 +54,9 @@ Future<void> OwnerLease::close(Timeout timeout) const {
 }
 
 Future<OwnerLease> Database::open_lease(std::string_view name, const LeaseOptions& options) const {
-  if (Result<void> valid = validate_lease_arguments(name, options.value, options.ttl); !valid) {
-    return make_failed_future<OwnerLease>(std::move(valid.error()));
-  }
+  Result<void> valid = validate_lease_arguments(name, options.value, options.ttl);
+  if (valid) valid = client::refuse_host_name("the lease name", name);
+  if (!valid) return make_failed_future<OwnerLease>(std::move(valid.error()));
   ClientCore& core = *owner_->get_core();
   return call_lease_holder<OwnerLease>(
       core, [name = std::string(name), options, deadline = core.compute_deadline(options.timeout)](

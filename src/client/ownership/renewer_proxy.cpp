@@ -12,11 +12,11 @@ RenewerProxy::RenewerProxy(EventLoop& loop, EventLoop& renewal_loop, const NodeC
       connections_(connections),
       update_timer_(loop.create_timer([this] { update_nodes(); })) {}
 
-void RenewerProxy::add_lease(std::uint64_t token, Duration ttl) {
+void RenewerProxy::add_lease(std::uint64_t token, Duration ttl, LeaseRenewer::ConfirmedTime confirmed_time) {
   if (!renewer_) renewer_ = std::make_unique<LeaseRenewer>(renewal_loop_);
   tokens_.insert(token);
   update_nodes();
-  renewal_loop_.post(std::bind_front(&LeaseRenewer::add_lease, renewer_.get(), token, ttl));
+  renewal_loop_.post(std::bind_front(&LeaseRenewer::add_lease, renewer_.get(), token, ttl, std::move(confirmed_time)));
 }
 
 void RenewerProxy::require_calls(std::uint64_t token, LeaseRenewer::CallCount call_count) {

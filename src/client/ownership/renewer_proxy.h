@@ -14,7 +14,7 @@ class RenewerProxy {
   RenewerProxy(EventLoop& loop, EventLoop& renewal_loop, const NodeConnections& connections);
 
   // See LeaseRenewer.
-  void add_lease(std::uint64_t token, Duration ttl);
+  void add_lease(std::uint64_t token, Duration ttl, LeaseRenewer::ConfirmedTime confirmed_time);
   void require_calls(std::uint64_t token, LeaseRenewer::CallCount call_count);
   void remove_lease(std::uint64_t token);
   void close();

@@ -9,6 +9,9 @@
 
 namespace tillerkv::client {
 
+struct ActorRequest;
+struct PrefetchedRows;
+
 // One call of `run` in a cached session, or the commit of a transaction from `begin`, which has one attempt (C7).
 // Only its creator and the loop use it.
 struct PipelineCall {
@@ -18,6 +21,11 @@ struct PipelineCall {
 
   // Keeps the session open until the call has returned.
   std::shared_ptr<SessionState> session;
+  // Set by add_call. The reads of an attempt may use its cache after the call has returned.
+  std::shared_ptr<SessionPipeline> pipeline;
+  // Only in an actor host. Null unless the call has a request ID, or prefetches rows for an attempt that has not ended.
+  std::shared_ptr<ActorRequest> request;
+  std::shared_ptr<PrefetchedRows> prefetched_rows;
   RunProgress run;
   AcceptedCall acceptance;  // Only of a run.
   bool is_run = true;
@@ -26,6 +34,7 @@ struct PipelineCall {
   DelayQueue::Handle timeout;
   Instant backoff_end{};
   bool is_in_hot_key_queue = false;   // It has a ticket that is not yet the first.
+  bool is_awaiting_session = false;   // Its attempt has ended, and acquire_session has returned false.
   bool needs_empty_pipeline = false;  // The next attempt waits for the pending commits.
 
   // The newest attempt. Its caller owns it while the function runs, so that destroying it abandons the call.

@@ -110,6 +110,10 @@ bool SessionCache::take_foreign_write(bool has_pending_commits) {
 
 void SessionCache::prune_overlay() {
   while (const WriteOverlay::Commit* commit = overlay_.get_oldest_landed()) {
+    if (retained_version_ != 0 && commit->version > retained_version_ &&
+        overlay_.get_landed_bytes() <= kMaxLandedBytes) {
+      return;
+    }
     for (std::size_t index = commit->first_range_index; index < ranges_.size(); ++index) {
       Range& range = ranges_[index];
       // A commit stays until its writes have arrived, which would otherwise seem to be those of another client.

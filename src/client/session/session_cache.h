@@ -33,6 +33,8 @@ class SessionCache {
   void remove_ranges(RangeCache& cache, CachedRange::Listener& listener);
   // Also true while a range that another session has loaded is behind the `min_version` of add_ranges.
   bool is_loading() const;
+  // True if reads may use every range.
+  bool is_readable() const { return std::ranges::all_of(ranges_, &Range::is_readable); }
   // Notifies `listener` once for each shared range that is behind: when it has caught up, or is interrupted.
   void await_min_versions(RangeCache& cache, CachedRange::Listener& listener) const;
   void resume_listener(CachedRange::Listener& listener) const;
@@ -61,6 +63,8 @@ class SessionCache {
   void raise_min_version(Version version);
   // Removes the landed commits that the cached ranges include. Call it between attempts, whose reads may name them.
   void prune_overlay();
+  // The overlay also keeps the commits above `version`, which prefetched rows may lack. 0: none.
+  void retain_overlay(Version version) { retained_version_ = version; }
 
   // A write at `version` has been applied to a range.
   void record_write(Version version);
@@ -79,6 +83,7 @@ class SessionCache {
   WriteOverlay overlay_;
   Version min_server_version_ = 0;
   Version min_snapshot_version_ = 0;
+  Version retained_version_ = 0;
   absl::InlinedVector<Version, 2>
       unexplained_versions_;  // Of writes. The reply to a commit may arrive after its writes.
 };

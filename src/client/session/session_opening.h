@@ -12,6 +12,7 @@ struct SessionOpening {
   std::move_only_function<void(Result<Session>)> callback;
   std::stop_token stop_token{};
   bool is_in_bulk = false;
+  bool is_pooled = false;  // The application never gets the session, whose destruction releases the client ID.
 };
 
 // Callable from any thread. `cache_ranges` replace those of `options`.

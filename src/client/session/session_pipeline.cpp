@@ -25,7 +25,11 @@ Error make_timeout_error() {
 // A range may be loaded before an older session's last commits. It then receives them like any other writes.
 SessionPipeline::SessionPipeline(ClientCore& core, std::vector<CacheRange> ranges, std::size_t depth)
     : core_(core), depth_(depth) {
-  cache_.add_ranges(core.get_range_cache(), std::move(ranges), core.get_dispatcher().get_known_version(), *this);
+  load_cache(std::move(ranges));
+}
+
+void SessionPipeline::load_cache(std::vector<CacheRange> ranges) {
+  cache_.add_ranges(core_.get_range_cache(), std::move(ranges), core_.get_dispatcher().get_known_version(), *this);
 }
 
 void SessionPipeline::attach_session(const std::shared_ptr<SessionState>& session, Instant deadline, Task task) {
@@ -53,6 +57,11 @@ void SessionPipeline::free_cache() {
   }
   cache_.remove_ranges(core_.get_range_cache(), *this);
   if (loaded_task_ && !core_.is_closed()) schedule_load_timeout(core_.get_loop().get_time());
+}
+
+void SessionPipeline::unload_cache(const Error& error) {
+  fail_snapshots(error);
+  cache_.remove_ranges(core_.get_range_cache(), *this);
 }
 
 void SessionPipeline::report_foreign_write() {
@@ -90,36 +99,44 @@ void SessionPipeline::handle_range_change(CachedRange& range) {
   std::exchange(loaded_task_, nullptr)();
 }
 
-std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<SessionState> session, Timeout timeout) {
-  ClientCore& core = *session->core;
-  // An idle session's state is in no processor cache. Each load overlaps with the allocations that follow it.
-  prefetch_bytes(&*session->entry, sizeof(SessionRegistry::Entry));
+std::shared_ptr<TransactionState> SessionPipeline::create_call(const std::shared_ptr<ClientCore>& core,
+                                                               std::shared_ptr<SessionState> session, Timeout timeout) {
   const auto call = std::make_shared<PipelineCall>();
-  call->run.deadline = core.compute_deadline(timeout);
-  call->run.start_time = core.compute_deadline({});
-  auto attempt =
-      std::make_shared<TransactionState>(session->core, session, BeginOptions{.allow_stale = true}, call->run);
+  call->run.deadline = core->compute_deadline(timeout);
+  call->run.start_time = core->compute_deadline({});
+  auto attempt = std::make_shared<TransactionState>(core, session, BeginOptions{.allow_stale = true}, call->run);
   attempt->call_ = call;
   call->attempt = attempt;
-  if (core.is_on_loop()) prefetch_bytes(session->entry->pipeline.get(), sizeof(SessionPipeline));
-  if (Result<void> accepted = call->acceptance.accept_call(session->core, nullptr, call->run.deadline); !accepted) {
-    call->stage = Stage::returned;
-    call->error = std::make_unique<Error>(accepted.error());
-    call->turn_future = make_failed_future<void>(std::move(accepted.error()));
-    return attempt;
+  if (session && core->is_on_loop()) prefetch_bytes(session->entry->pipeline.get(), sizeof(SessionPipeline));
+  if (Result<void> accepted = call->acceptance.accept_call(core, nullptr, call->run.deadline); !accepted) {
+    call->turn_future = make_failed_future<void>(accepted.error());
+    refuse_call(*call, std::move(accepted.error()));
   }
-  const ClientCore::LoopLock lock = core.try_lock_loop();
-  call->turn_future = core.start_operation<void, Ordering::ordered>(
-      [call, session = std::move(session)](Promise<void> promise) mutable {
-        call->turn_promise = std::move(promise);
-        call->session = std::move(session);
-        call->session->entry->pipeline->add_call(call);
-      },
-      [call, &core](const Promise<void>& promise) {
-        call->acceptance.finish_call({});
-        promise.set_result(std::unexpected(core.get_closed_error()));
-      });
   return attempt;
+}
+
+std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<SessionState> session, Timeout timeout) {
+  // An idle session's state is in no processor cache. Each load overlaps with the allocations that follow it.
+  prefetch_bytes(&*session->entry, sizeof(SessionRegistry::Entry));
+  return begin_call(session->core, session, timeout, [session](const CallPointer& call) mutable {
+    call->session = std::move(session);
+    call->session->entry->pipeline->add_call(call);
+  });
+}
+
+std::shared_ptr<TransactionState> SessionPipeline::begin_failed_call(const std::shared_ptr<ClientCore>& core,
+                                                                     Error error) {
+  std::shared_ptr<TransactionState> attempt = create_call(core, nullptr, {});
+  attempt->call_->turn_future = make_failed_future<void>(error);
+  refuse_call(*attempt->call_, std::move(error));
+  return attempt;
+}
+
+void SessionPipeline::refuse_call(PipelineCall& call, Error error) {
+  call.stage = Stage::returned;
+  call.error = std::make_unique<Error>(std::move(error));
+  call.acceptance.fail_call(*call.error);
+  complete_step(call.turn_promise, call);
 }
 
 void SessionPipeline::commit_transaction(const std::shared_ptr<TransactionState>& transaction, Instant deadline) {
@@ -138,6 +155,7 @@ void SessionPipeline::commit_transaction(const std::shared_ptr<TransactionState>
 void SessionPipeline::add_call(const CallPointer& call) {
   const CachedRange* range = cache_.get_first_range();
   if (range) range->prefetch_state();
+  call->pipeline = shared_from_this();
   resume_notifications();
   PipelineCall::List& calls = calls_[std::to_underlying(call->stage)];
   call->position = calls.insert(calls.end(), call);
@@ -159,26 +177,35 @@ void SessionPipeline::finish_attempt(const std::shared_ptr<TransactionState>& at
   const CallPointer call = attempt->call_;
   call->step_promise = std::move(promise);
   if (call->stage == Stage::returned) return complete_step(call->step_promise, *call);
-  if (call != running_call_) {
-    return_call(call,
-                make_error(ErrorCode::invalid_argument, "finish_attempt was called before wait_for_turn succeeded"));
-    return advance();
+  SessionPipeline& pipeline = *call->pipeline;
+  if (call != pipeline.running_call_) {
+    pipeline.return_call(
+        call, make_error(ErrorCode::invalid_argument, "finish_attempt was called before wait_for_turn succeeded"));
+    return pipeline.advance();
   }
   call->sealed_attempt = attempt;
   call->has_function_failed = has_function_failed;
-  end_attempt(call);
+  pipeline.end_attempt(call);
 }
 
 void SessionPipeline::end_attempt(const CallPointer& call) {
   const auto submit = [this, call] {
-    // A call that has returned may have outlived this pipeline.
     if (call->stage == Stage::returned) return;
-    running_call_ = nullptr;
-    submit_attempt(call);
-    advance();
+    call->is_awaiting_session = !acquire_session();
+    if (!call->is_awaiting_session) submit_running_attempt();
   };
   TransactionState& attempt = *call->sealed_attempt;
   attempt.has_pending_reads() ? attempt.wait_for_reads(call->run.deadline, submit) : submit();
+}
+
+void SessionPipeline::submit_running_attempt() {
+  const CallPointer call = std::exchange(running_call_, nullptr);
+  call->is_awaiting_session = false;
+  if (std::exchange(call->prefetched_rows, nullptr) && call->sealed_attempt->cached_reads_) {
+    call->sealed_attempt->cached_reads_->free_prefetched_rows();
+  }
+  submit_attempt(call);
+  advance();
 }
 
 void SessionPipeline::wait_for_run_end(PipelineCall& call, Promise<void> promise) {
@@ -193,8 +220,8 @@ Result<void> SessionPipeline::get_result_after_close(const PipelineCall& call) {
 }
 
 void SessionPipeline::abandon_run(const CallPointer& call) {
-  if (!call->session || call->stage == Stage::returned) return;
-  SessionPipeline& pipeline = *call->session->entry->pipeline;
+  if (!call->pipeline || call->stage == Stage::returned) return;
+  SessionPipeline& pipeline = *call->pipeline;
   pipeline.interrupt_call(call, format_error(ErrorCode::cancelled, "the run was cancelled"));
   pipeline.advance();
 }
@@ -208,9 +235,7 @@ std::vector<SessionPipeline::CallPointer> SessionPipeline::list_unfinished_calls
   return unfinished_calls;
 }
 
-bool SessionPipeline::has_unfinished_calls() const {
-  return !calls_[std::to_underlying(Stage::waiting)].empty() || !calls_[std::to_underlying(Stage::submitted)].empty();
-}
+bool SessionPipeline::has_unfinished_calls() const { return has_calls(Stage::waiting) || has_calls(Stage::submitted); }
 
 void SessionPipeline::close() {
   is_closing_ = true;
@@ -220,12 +245,16 @@ void SessionPipeline::close() {
 void SessionPipeline::advance() {
   if (std::exchange(is_advancing_, true)) return;
   const std::shared_ptr<SessionPipeline> self = shared_from_this();
-  while (handle_oldest_reply() || deliver_result() || resume_blocked_reads() || fail_unservable_call() ||
-         start_attempt()) {
+  while (handle_oldest_reply() || release_session() || deliver_result() || resume_blocked_reads() ||
+         fail_unservable_call() || start_attempt()) {
   }
   is_advancing_ = false;
   if (cache_.take_foreign_write(!pending_commits_.empty())) report_foreign_write();
   if (!running_call_) cache_.prune_overlay();
+  finish_advance();
+}
+
+void SessionPipeline::finish_advance() {
   if (is_stopped_) return;
   if (is_closing_ && std::ranges::all_of(calls_, &PipelineCall::List::empty)) stop_pipeline();
 }
@@ -267,8 +296,7 @@ bool SessionPipeline::resume_blocked_reads() {
 bool SessionPipeline::fail_unservable_call() {
   const PipelineCall::List& waiting_calls = calls_[std::to_underlying(Stage::waiting)];
   if (waiting_calls.empty()) return false;
-  Result<void> checked =
-      core_.is_closed() ? std::unexpected(make_closed_error()) : SessionRegistry::check_session(entry_);
+  Result<void> checked = core_.is_closed() ? std::unexpected(make_closed_error()) : check_waiting_calls();
   if (checked) return false;
   return_call(CallPointer(waiting_calls.front()), std::unexpected(std::move(checked.error())));
   return true;
@@ -284,6 +312,7 @@ bool SessionPipeline::start_attempt() {
     call->run.attempt_start_time = core_.get_loop().get_time();
     if (call->run.attempt_start_time < call->backoff_end) return false;
   }
+  if (!prepare_attempt(*call)) return false;
   cache_.prune_overlay();
   running_call_ = call;
   if (!call->is_run) {
@@ -294,7 +323,7 @@ bool SessionPipeline::start_attempt() {
   std::shared_ptr<TransactionState> attempt = call->attempt.lock();
   call->needs_confirmation |= call->needs_validation;
   if (!call->turn_promise) {
-    attempt = std::make_shared<TransactionState>(call->session->core, call->session,
+    attempt = std::make_shared<TransactionState>(core_.shared_from_this(), call->session,
                                                  BeginOptions{.allow_stale = !call->needs_confirmation},
                                                  RunProgress{.deadline = call->run.deadline});
     attempt->call_ = call;
@@ -305,7 +334,9 @@ bool SessionPipeline::start_attempt() {
   // Its destruction abandons the call.
   if (!attempt) return true;
   attempt->has_turn_ = true;
-  if (call->confirmed_version == 0 && !call->needs_confirmation) attempt->cached_reads_.emplace(cache_);
+  if (call->confirmed_version == 0 && !call->needs_confirmation) {
+    attempt->cached_reads_.emplace(cache_, call->prefetched_rows);
+  }
   if (call->turn_promise) {
     std::exchange(call->turn_promise, std::nullopt)->set_result({});
   } else {
@@ -378,7 +409,8 @@ void SessionPipeline::return_call(const CallPointer& call, Result<Version> resul
   core_.get_delays().cancel_task(call->timeout);
   // At once: the next call would otherwise queue behind this ticket.
   core_.get_hot_keys().remove_ticket(std::exchange(call->run.ticket, {}));
-  call->run.release_turn(call->session->core);
+  call->run.release_turn(core_);
+  call->prefetched_rows = nullptr;
   move_call(*call, Stage::returned);
 }
 

@@ -24,6 +24,7 @@
 
 #include "client/session/pipeline_call.h"
 #include "client/session/session_cache.h"
+#include "client/transaction/transaction_state.h"
 
 namespace tillerkv::client {
 
@@ -32,12 +33,15 @@ namespace tillerkv::client {
 //
 // An input changes the state and calls `advance`, which alone continues callers' code, one step at a time. That code
 // may therefore call any method.
-class SessionPipeline final : public std::enable_shared_from_this<SessionPipeline>, private CachedRange::Listener {
+//
+// HostedActor overrides the virtual methods, because it has a session only while it commits.
+class SessionPipeline : public std::enable_shared_from_this<SessionPipeline>, private CachedRange::Listener {
  public:
   using CallPointer = std::shared_ptr<PipelineCall>;
 
   // Starts to load `ranges`, while the session is being opened. If that fails, call free_cache.
   SessionPipeline(ClientCore& core, std::vector<CacheRange> ranges, std::size_t depth);
+  virtual ~SessionPipeline() = default;
 
   // Precedes every call. Runs `task` when no range is loading, or at `deadline`.
   void attach_session(const std::shared_ptr<SessionState>& session, Instant deadline, Task task);
@@ -48,9 +52,19 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
 
   // Callable from any thread. Returns the first attempt of a new call.
   static std::shared_ptr<TransactionState> begin_run(std::shared_ptr<SessionState> session, Timeout timeout);
+  // The same for any pipeline. On the loop, `enqueue(const CallPointer&)` must pass the call to add_call or to
+  // refuse_call. `session` may be null.
+  template <typename Enqueue>
+  static std::shared_ptr<TransactionState> begin_call(const std::shared_ptr<ClientCore>& core,
+                                                      std::shared_ptr<SessionState> session, Timeout timeout,
+                                                      Enqueue enqueue);
+  // Callable from any thread. Returns the first attempt of a call that has failed with `error`.
+  static std::shared_ptr<TransactionState> begin_failed_call(const std::shared_ptr<ClientCore>& core, Error error);
+  void add_call(const CallPointer& call);
+  static void refuse_call(PipelineCall& call, Error error);
   // These implement the methods of Transaction. `attempt` is sealed.
-  void finish_attempt(const std::shared_ptr<TransactionState>& attempt, bool has_function_failed,
-                      PipelineCall::StepPromise promise);
+  static void finish_attempt(const std::shared_ptr<TransactionState>& attempt, bool has_function_failed,
+                             PipelineCall::StepPromise promise);
   static void wait_for_run_end(PipelineCall& call, Promise<void> promise);
   static void abandon_run(const CallPointer& call);
   // The result of wait_for_run_end, for ClientCore::complete_after_close.
@@ -72,6 +86,47 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   bool is_stopped() const { return is_stopped_; }
   // Does whatever has become possible, also by a change to the registry entry.
   void advance();
+
+ protected:
+  // A row that must be unchanged since `version` when a commit lands.
+  struct FenceRead {
+    std::string_view key;
+    Version version;
+  };
+
+  explicit SessionPipeline(ClientCore& core, std::size_t depth) : core_(core), depth_(depth) {}
+
+  // Returns the error with which the calls without a pending commit fail now.
+  virtual Result<void> check_waiting_calls() const { return SessionRegistry::check_session(entry_); }
+  // If this returns false, `call` waits for a later `advance`.
+  virtual bool prepare_attempt(PipelineCall& /*call*/) { return true; }
+  // Makes entry_ valid for the attempt that has ended. If this returns false, it waits for submit_running_attempt.
+  virtual bool acquire_session() { return true; }
+  // Returns false if the attempt that has ended must run again instead of committing.
+  virtual bool can_commit() const { return check_waiting_calls().has_value(); }
+  // Requires can_commit().
+  virtual std::optional<FenceRead> get_fence_read() const { return std::nullopt; }
+  // A step of `advance`.
+  virtual bool release_session() { return false; }
+  // `version` is that of the reply. Returns true if the call runs again although `error` is not retryable.
+  virtual bool handle_rejection(const Error& /*error*/, Version /*version*/) { return false; }
+  // Ends each `advance`.
+  virtual void finish_advance();
+  virtual void report_foreign_write();
+
+  bool has_calls(PipelineCall::Stage stage) const { return !calls_[std::to_underlying(stage)].empty(); }
+  bool has_unfinished_calls() const;
+  bool has_pending_commits() const { return !pending_commits_.empty(); }
+  const CallPointer& get_running_call() const { return running_call_; }
+  // Continues the call for which acquire_session has returned false.
+  void submit_running_attempt();
+  // Starts to load `ranges`. Requires that the cache has none.
+  void load_cache(std::vector<CacheRange> ranges);
+  // Frees the cache. The cached snapshots that wait for it fail with `error`.
+  void unload_cache(const Error& error);
+  SessionCache& get_cache() { return cache_; }
+  ClientCore& get_core() const { return core_; }
+  void set_entry(SessionRegistry::Handle entry) { entry_ = entry; }
 
  private:
   struct PendingCommit {
@@ -100,10 +155,9 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   void handle_range_write(Version version, const Mutation& mutation) override;
   void handle_range_load() override;
   void prefetch_state() const override { cache_.prefetch_overlay(); }
-  void report_foreign_write();
-  bool has_unfinished_calls() const;
+  static std::shared_ptr<TransactionState> create_call(const std::shared_ptr<ClientCore>& core,
+                                                       std::shared_ptr<SessionState> session, Timeout timeout);
   void schedule_load_timeout(Instant time);
-  void add_call(const CallPointer& call);
   // Each of these steps returns false if it has nothing to do.
   bool deliver_result();
   bool fail_unservable_call();
@@ -128,6 +182,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // Returns true if the attempt would overtake the runs that wait for a key. The call then runs again.
   bool defer_to_hot_key_queue(const CallPointer& call);
   void submit_commit(const CallPointer& call, bool has_reads, bool has_mutations);
+  void encode_reads(TransactionState& attempt, bool has_reads, proto::CommitRequest& request);
   void validate_attempt(const CallPointer& call);
   void share_reservation(PipelineCall& call, proto::CommitRequest& request);
   void send_commit(PendingCommit& commit, proto::Message message);
@@ -168,5 +223,25 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   bool is_closing_ = false;
   bool is_stopped_ = false;
 };
+
+template <typename Enqueue>
+std::shared_ptr<TransactionState> SessionPipeline::begin_call(const std::shared_ptr<ClientCore>& core,
+                                                              std::shared_ptr<SessionState> session, Timeout timeout,
+                                                              Enqueue enqueue) {
+  std::shared_ptr<TransactionState> attempt = create_call(core, std::move(session), timeout);
+  const CallPointer& call = attempt->get_call();
+  if (call->stage == PipelineCall::Stage::returned) return attempt;
+  const ClientCore::LoopLock lock = core->try_lock_loop();
+  call->turn_future = core->start_operation<void, Ordering::ordered>(
+      [call, enqueue = std::move(enqueue)](Promise<void> promise) mutable {
+        call->turn_promise = std::move(promise);
+        enqueue(call);
+      },
+      [call, &closed_core = *core](const Promise<void>& promise) {
+        call->acceptance.finish_call({});
+        promise.set_result(std::unexpected(closed_core.get_closed_error()));
+      });
+  return attempt;
+}
 
 }  // namespace tillerkv::client

@@ -32,7 +32,7 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
   // The call stays in its position, also behind the calls that a rejection has put back while its reads were ending.
   // If the session has ended, `advance` fails it.
   if (call != calls_[std::to_underlying(Stage::waiting)].front()) return;
-  if (attempt.is_discarded_ || core_.is_closed() || !SessionRegistry::check_session(entry_)) return;
+  if (attempt.is_discarded_ || core_.is_closed() || !can_commit()) return;
   if (core_.get_loop().get_time() >= call->run.deadline) {
     return interrupt_call(call, format_error(ErrorCode::timeout, "the timeout expired before the call could commit"));
   }
@@ -55,8 +55,10 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
     has_mutations = false;
   }
   if (has_mutations && defer_to_hot_key_queue(call)) return;
-  const TransactionSize mutation_size = has_mutations ? attempt.mutation_size_ : TransactionSize();
+  TransactionSize mutation_size = has_mutations ? attempt.mutation_size_ : TransactionSize();
+  const std::optional<FenceRead> fence = get_fence_read();
   if (attempt.cached_reads_) {
+    if (fence) attempt.cached_reads_->get_group({fence->version}).add_range({fence->key});
     const std::optional<TransactionSize> read_size = attempt.cached_reads_->normalize_groups();
     if (read_size && validate_transaction_size(mutation_size + *read_size)) {
       return submit_commit(call, /*has_reads=*/true, has_mutations);
@@ -66,13 +68,14 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
     call->needs_confirmation = call->needs_empty_pipeline = true;
     return;
   }
+  if (fence) mutation_size.add_read_range({fence->key});
   if (Result<void> checked = has_mutations ? attempt.check_size(mutation_size) : Result<void>(); !checked) {
     call->error = std::make_unique<Error>(std::move(checked.error()));
     has_mutations = false;
   }
   if (call->needs_validation && !has_mutations) return validate_attempt(call);
   // Without mutations, reads at a confirmed version need no validation (C5). Some commit must test for a fence.
-  if (has_mutations || !follows_rejection) return submit_commit(call, has_mutations, has_mutations);
+  if (has_mutations || !follows_rejection || fence) return submit_commit(call, has_mutations, has_mutations);
   const Result<Version> result =
       call->error ? Result<Version>(std::unexpect, *call->error) : attempt.get_snapshot_version();
   attempt.record_commit_result(result);
@@ -115,13 +118,7 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   request.set_is_pipelined(!pending_commits_.empty() && is_safeguard_enabled("pipelined_commit"));
   TransactionState& attempt = *call->sealed_attempt;
   attempt.has_submitted_ = true;
-  if (attempt.cached_reads_) {
-    attempt.cached_reads_->encode_reads(request);
-  } else if (has_reads) {
-    request.set_snapshot_version(attempt.get_conflict_version());
-    // A transaction without mutations is submitted again after a timeout.
-    request.set_reads(attempt.read_ranges_.get_packed());
-  }
+  encode_reads(attempt, has_reads, request);
   call->run.reservation_duration = Duration::zero();
   if (has_mutations) {
     call->run.plan_reservation(core_.get_loop());
@@ -151,6 +148,21 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   send_commit(pending_commits_.back(), std::move(message));
 }
 
+void SessionPipeline::encode_reads(TransactionState& attempt, bool has_reads, proto::CommitRequest& request) {
+  if (attempt.cached_reads_) return attempt.cached_reads_->encode_reads(request);
+  if (const std::optional<FenceRead> fence = get_fence_read()) {
+    CachedReads reads(cache_);
+    if (has_reads) reads.get_group({attempt.get_conflict_version()}) = attempt.read_ranges_;
+    reads.get_group({fence->version}).add_range({fence->key});
+    reads.normalize_groups();
+    reads.encode_reads(request);
+  } else if (has_reads) {
+    request.set_snapshot_version(attempt.get_conflict_version());
+    // A transaction without mutations is submitted again after a timeout.
+    request.set_reads(attempt.read_ranges_.get_packed());
+  }
+}
+
 // C9. The call keeps its turn, because no sequence orders the request. The reads of a run have a confirmed version, so
 // only a fence can invalidate them.
 void SessionPipeline::validate_attempt(const CallPointer& call) {
@@ -161,6 +173,12 @@ void SessionPipeline::validate_attempt(const CallPointer& call) {
     TransactionState& attempt = *call->sealed_attempt;
     Result<Version> result = TransactionState::decode_commit_result(response);
     if (!result && result.error().code == ErrorCode::session_fenced) core_.get_sessions().mark_fenced(entry_);
+    // Only the fence read of a run can be rejected.
+    if (!result && call->is_run && is_retryable_rejection(result.error().code)) {
+      handle_rejection(result.error(), core_.get_dispatcher().get_known_version());
+      retry_call(call, result.error());
+      return advance();
+    }
     if (result && call->is_run && attempt.get_snapshot_version() != 0) result = attempt.get_snapshot_version();
     if (result && call->error) result = std::unexpected(*call->error);
     attempt.is_decided_ = result || is_decided_rejection(result.error().code);
@@ -168,7 +186,17 @@ void SessionPipeline::validate_attempt(const CallPointer& call) {
     return_call(call, std::move(result));
     advance();
   };
-  call->sealed_attempt->send_validation(/*has_reads=*/!call->is_run, call->run.deadline, std::move(callback));
+  const std::optional<FenceRead> fence = get_fence_read();
+  if (!fence) {
+    return call->sealed_attempt->send_validation(/*has_reads=*/!call->is_run, call->run.deadline, std::move(callback));
+  }
+  call->sealed_attempt->has_submitted_ = true;
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  request.set_kind(proto::CommitRequest::VALIDATE);
+  request.set_snapshot_version(fence->version);
+  append_read_range(*request.mutable_reads(), {fence->key});
+  core_.get_dispatcher().submit_request(std::move(message), call->run.deadline, std::move(callback));
 }
 
 // C8. A conflict costs the session a round trip. With one for each call, its backlog would grow without bound.
@@ -296,6 +324,7 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
   if (error.code == ErrorCode::session_fenced) core_.get_sessions().mark_fenced(entry_);
   if (is_rejection) ++core_.get_counters().abort_count;
   finish_commit(rejected, *rejected.result, /*is_recorded=*/is_rejection);
+  const bool runs_again = handle_rejection(error, rejected.known_version);
 
   const Result<Version> cascade = std::unexpected(
       entry_->is_fenced ? SessionRegistry::check_session(entry_).error()
@@ -321,6 +350,7 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
     return;
   }
   call->run.is_reserved = rejected.is_reserved;
+  if (runs_again) return move_call(*call, Stage::waiting, /*is_first=*/true);
   if (error.code == ErrorCode::out_of_space && !rejected.has_mutations) {
     call->needs_validation = call->needs_empty_pipeline = true;
     return move_call(*call, Stage::waiting, /*is_first=*/true);

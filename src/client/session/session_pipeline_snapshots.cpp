@@ -24,7 +24,7 @@ struct SessionPipeline::SnapshotRequest {
 };
 
 void SessionPipeline::create_snapshot(Instant deadline, Promise<CachedSnapshot> promise) {
-  if (Result<void> checked = SessionRegistry::check_session(entry_); !checked) {
+  if (Result<void> checked = check_waiting_calls(); !checked) {
     return promise.set_result(std::unexpected(std::move(checked.error())));
   }
   const auto request = std::make_shared<SnapshotRequest>(std::move(promise));

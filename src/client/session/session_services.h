@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/host/host_registry.h"
 #include "client/ownership/lease_holder.h"
 #include "client/session/bulk_opener.h"
 #include "client/session/session_events.h"
@@ -9,9 +10,10 @@ namespace tillerkv::client {
 // The parts of a ClientCore that are built on all of its others.
 struct SessionServices {
   SessionServices(const std::shared_ptr<ClientCore>& core, EventLoop& renewal_loop)
-      : leases(core, renewal_loop), bulk_opener(core), events(core) {}
+      : leases(core, renewal_loop), bulk_opener(core), events(core), hosts(*core) {}
 
   void close() {
+    hosts.close();
     leases.close();
     bulk_opener.close();
     events.close();
@@ -20,6 +22,7 @@ struct SessionServices {
   LeaseHolder leases;
   BulkOpener bulk_opener;
   SessionEvents events;
+  HostRegistry hosts;
 };
 
 }  // namespace tillerkv::client

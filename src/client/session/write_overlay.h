@@ -72,6 +72,12 @@ class WriteOverlay {
   const Commit* get_oldest_landed() const { return landed_commits_.empty() ? nullptr : &landed_commits_.front(); }
   const Commit* get_newest_pending() const { return pending_commits_.empty() ? nullptr : &pending_commits_.back(); }
   void remove_oldest_landed();
+  // Call before the commits of another session follow, which may have the same sequences. None may be pending.
+  void clear_sequences() {
+    for (auto commit = landed_commits_.rbegin(); commit != landed_commits_.rend() && commit->sequence != 0; ++commit) {
+      commit->sequence = 0;
+    }
+  }
   bool has_landed_commit(Version version) const {
     return std::ranges::find(landed_commits_, version, &Commit::version) != landed_commits_.end();
   }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/client_core.h"
+#include "client/host/actor_names.h"
 #include "client/subscription/range_loader.h"
 #include "client/subscription/range_subscriber.h"
 #include "common/test_hooks.h"
@@ -44,6 +45,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
         step_timer_(core_.get_loop().create_timer([this] { run_step(); })) {}
 
   std::size_t get_used_bytes() const { return used_bytes_; }
+  bool is_nearly_full() const { return used_bytes_ > limit_bytes_ - 2 * (limit_bytes_ / kGrowthReserveDivisor); }
 
   RangeState& add_range(KeyRange bounds, Version min_version, CachedRange::Listener& listener) {
     RangeState* equal_range = ranges_.find_equal_range(bounds);
@@ -292,7 +294,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     const std::size_t limit = range.is_usable() ? limit_bytes_ : get_load_limit();
     if (used_bytes_ <= limit || range.charged_bytes <= old_bytes) return true;
     // The library's own ranges have no other way to be read.
-    if (range.bounds.begin >= kSystemKeyBegin) return true;
+    if (range.bounds.begin >= kSystemKeyBegin || range.bounds.begin.starts_with(kActorDirectoryPrefix)) return true;
     count_probe("cached_range_evicted");
     range.evicted_bytes = range.charged_bytes;
     range.eviction_delay = std::clamp(2 * range.eviction_delay, kMinEvictionDelay, kMaxEvictionDelay);
@@ -379,6 +381,7 @@ void RangeCache::await_version(CachedRange& range, Version version, CachedRange:
 void CachedRange::prefetch_state() const { prefetch_bytes(this, sizeof(RangeState)); }
 
 std::size_t RangeCache::get_used_bytes() const { return implementation_->get_used_bytes(); }
+bool RangeCache::is_nearly_full() const { return implementation_->is_nearly_full(); }
 void RangeCache::close() { implementation_->close(); }
 void RangeCache::handle_activation() { implementation_->schedule_step(); }
 

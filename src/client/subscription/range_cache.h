@@ -94,6 +94,8 @@ class RangeCache {
   // it or is interrupted, unless `listener` is paused or removed by then.
   void await_version(CachedRange& range, Version version, CachedRange::Listener& listener);
   std::size_t get_used_bytes() const;
+  // True well before a load would exceed the limit.
+  bool is_nearly_full() const;
   // Makes every range uncached, and calls no listener.
   void close();
 

@@ -45,7 +45,14 @@ void CachedReads::add_conflict_range(const ReadRange& range, Version default_ver
 ReadDependency CachedReads::read_key(std::string_view key, std::optional<std::string_view>& value) {
   using Kind = WriteOverlay::Write::Kind;
   const CachedRange* range = cache_.find_range(key);
-  const Version row_version = range != nullptr ? range->get_version() : std::numeric_limits<Version>::max();
+  const std::optional<std::string>* prefetched_value = nullptr;
+  if (range == nullptr && prefetched_rows_) {
+    const auto row = prefetched_rows_->values.find(key);
+    if (row != prefetched_rows_->values.end()) prefetched_value = &row->second;
+  }
+  const Version row_version = range != nullptr              ? range->get_version()
+                              : prefetched_value != nullptr ? prefetched_rows_->version
+                                                            : std::numeric_limits<Version>::max();
   const WriteOverlay::Write* write = cache_.get_overlay().find_write(key);
   if (write != nullptr && write->is_missing_at(row_version)) {
     if (write->kind == Kind::opaque)
@@ -54,8 +61,13 @@ ReadDependency CachedReads::read_key(std::string_view key, std::optional<std::st
     record_origin(write->get_origin()).add_range({key});
     return ReadDependency::none;
   }
-  if (range == nullptr) return ReadDependency::servers;
-  value = range->find_value(key);
+  if (range == nullptr && prefetched_value == nullptr) return ReadDependency::servers;
+  if (range != nullptr) {
+    value = range->find_value(key);
+  } else {
+    count_probe("prefetched_row_read");
+    value = *prefetched_value;
+  }
   // Without the safeguard, the read names the session's last commit, as if the cache could not be behind.
   const bool is_exact = is_safeguard_enabled("cached_read_version");
   const ReadOrigin origin{is_exact ? row_version : std::max(row_version, cache_.get_min_server_version())};

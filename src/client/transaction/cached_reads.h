@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -12,14 +14,25 @@ namespace tillerkv::client {
 // What a read of a cached session needs before it can continue. A later one takes precedence.
 enum class ReadDependency : std::uint8_t { none, servers, pending_commit };
 
+// Rows that were read before a call's turn. They lie beneath the overlay, like a cached range (H4).
+struct PrefetchedRows {
+  bool is_loading = true;
+  bool is_awaited = false;  // The call has its turn.
+  Version version = 0;
+  std::map<std::string, std::optional<std::string>, std::less<>> values;
+};
+
 // The reads of one attempt in a cached session, grouped by the version or sequence that they name (I12, L4).
 class CachedReads {
  public:
-  explicit CachedReads(SessionCache& cache) : cache_(cache) {}
+  explicit CachedReads(SessionCache& cache, std::shared_ptr<const PrefetchedRows> prefetched_rows = nullptr)
+      : cache_(cache), prefetched_rows_(std::move(prefetched_rows)) {}
 
   SessionCache& get_cache() const { return cache_; }
   // Returns where a read at `origin` records its ranges, until the next call.
   ReadRanges& record_origin(const ReadOrigin& origin);
+  // The same for a read that the function has not made, and which therefore affects no conflict range.
+  ReadRanges& get_group(const ReadOrigin& origin);
   // Unless the result is a dependency, records the read, and sets `value` until the current task ends.
   ReadDependency read_key(std::string_view key, std::optional<std::string_view>& value);
   // The servers have answered a read without conflicts at `version` (R6).
@@ -28,6 +41,9 @@ class CachedReads {
   // Makes `range` conflict with every write that any read so far may have missed, or without any read, with those after
   // `default_version`.
   void add_conflict_range(const ReadRange& range, Version default_version);
+
+  // Call once the attempt reads nothing further.
+  void free_prefetched_rows() { prefetched_rows_ = nullptr; }
 
   // Returns the packed ranges of all groups.
   std::string concatenate_groups();
@@ -42,9 +58,8 @@ class CachedReads {
     ReadRanges ranges;
   };
 
-  ReadRanges& get_group(const ReadOrigin& origin);
-
   SessionCache& cache_;
+  std::shared_ptr<const PrefetchedRows> prefetched_rows_;  // May be null.
   // The lowest version and the lowest sequence that a read has named, or 0.
   std::array<std::uint64_t, 2> oldest_origins_{};
   std::vector<Group> groups_;

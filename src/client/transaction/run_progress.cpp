@@ -63,9 +63,9 @@ Duration RunProgress::draw_backoff(EventLoop& loop, ErrorCode code) {
   return rejection_count % 2 == 0 ? Duration::zero() : loop.draw_jitter(2 * kBaseBackoff);
 }
 
-void RunProgress::release_turn(const std::shared_ptr<ClientCore>& core) {
+void RunProgress::release_turn(ClientCore& core) {
   if (ticket.number == 0 && !is_reserved) return;
-  core->post_task([core, run = *this] {
+  core.post_task([core = core.shared_from_this(), run = *this] {
     if (core->is_closed()) return;
     core->get_hot_keys().remove_ticket(run.ticket);
     if (run.is_reserved) release_reservation(*core, run.reservation_token);

@@ -18,7 +18,7 @@ struct RunProgress {
   // True if the run has waited for its turn, also if its ticket has expired since. Its attempts are then submitted.
   bool has_had_turn() const { return is_reserved || ticket.number != 0; }
   // Callable from any thread. Gives up the hot-key ticket and the reservation of a run that will not commit.
-  void release_turn(const std::shared_ptr<ClientCore>& core);
+  void release_turn(ClientCore& core);
 
   Instant deadline;
   Instant start_time{};

@@ -81,7 +81,7 @@ void RunStep::interrupt_run(RunCall& call, Error cause) {
     core.get_delays().cancel_task(call.end_timeout);
     attempt->discard_error_ = std::make_unique<Error>(cause);
     // A step in progress continues to finish_run.
-    if (!call.step_promise) attempt->run_->release_turn(attempt->core_);
+    if (!call.step_promise) attempt->run_->release_turn(*attempt->core_);
     if (attempt->commit_callback_ && attempt->has_submitted_) {
       attempt->is_reported_unknown_ = true;
       ++core.get_counters().unknown_outcome_count;
@@ -235,7 +235,7 @@ void RunStep::begin_attempt(Version confirmed_version) {
 
 void RunStep::finish_run(Result<void> result) {
   if (attempt_->run_->ticket.number != 0) attempt_->get_core().get_hot_keys().remove_ticket(attempt_->run_->ticket);
-  if (attempt_->run_->is_reserved) attempt_->run_->release_turn(attempt_->core_);
+  if (attempt_->run_->is_reserved) attempt_->run_->release_turn(*attempt_->core_);
   RunCall& call = *attempt_->run_call_;
   attempt_->get_core().get_delays().cancel_task(call.end_timeout);
   if (result) call.acceptance.finish_call(call.has_function_failed ? RunOutcome{} : attempt_->get_committed_outcome());

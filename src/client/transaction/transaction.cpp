@@ -276,7 +276,7 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
   return state.get_core().start_operation<std::optional<Transaction>, Ordering::ordered>(
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
         if (state->get_call())
-          return state->get_pipeline().finish_attempt(state, has_function_failed, std::move(promise));
+          return client::SessionPipeline::finish_attempt(state, has_function_failed, std::move(promise));
         client::RunStep::finish_attempt(std::move(state), has_function_failed, std::move(promise));
       },
       // The operation that is refused owns `state`, unless this runs in the caller.

@@ -17,7 +17,7 @@ constexpr std::size_t kInitialMutationBytes = 512;
 
 TransactionState::~TransactionState() {
   release_watches(/*is_committed=*/false);
-  if (run_ && !is_sealed_) run_->release_turn(core_);
+  if (run_ && !is_sealed_) run_->release_turn(*core_);
   if (call_ && !is_sealed_) core_->post_task([call = call_] { SessionPipeline::abandon_run(call); });
   if (run_call_ && !is_sealed_ && !core_->post_task([call = run_call_] { RunStep::abandon_run(*call); })) {
     core_->finish_after_close({run_call_, &run_call_->acceptance});

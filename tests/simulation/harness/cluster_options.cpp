@@ -139,6 +139,10 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
   vary_node_options(random, options.node);
   vary_workload_options(random, focus, options.workload);
   if (focus.has_owner_leases) add_owner_leases(options.workload);
+  if (focus.has_actor_hosts) {
+    options.workload.actor_set_count = 2;
+    options.workload.actions_per_second /= 4;
+  }
   vary_value(random, options.table.log.lease_duration, 60ms, 300ms);
   options.node.store.lease_duration = options.table.log.lease_duration;
   // A bound near the round trip causes many wrong suspicions.

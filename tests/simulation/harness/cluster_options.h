@@ -45,6 +45,7 @@ struct SeedFocus {
   bool has_wrong_suspicions = false;
   bool has_zone_faults = false;
   bool has_owner_leases = false;  // Only this focus adds them.
+  bool has_actor_hosts = false;   // Only this focus adds them.
   bool has_imports = false;       // Only this focus adds them.
   ClusterVersion cluster_version = kClusterVersion5;
 };

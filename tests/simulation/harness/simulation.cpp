@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/client_factory.h"
+#include "client/host/actor_names.h"
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/harness/fault_injector.h"
@@ -19,6 +20,7 @@ constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kPollInterval = 5ms;
 constexpr std::uint64_t kSeedsPerAvailabilityRun = 32;
+constexpr client::GroupIndex kSimulatedGroupCount = 6;
 
 const SimulatedScheduler* current_scheduler = nullptr;
 
@@ -206,13 +208,14 @@ Result<void> run_availability_check(Simulation& simulation, bool has_zone_faults
 
 SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
   const bool checks_availability =
-      focus.has_zone_faults ||
-      (seed % kSeedsPerAvailabilityRun == 0 && !focus.has_actors && !focus.has_imports && !focus.has_wrong_suspicions);
+      focus.has_zone_faults || (seed % kSeedsPerAvailabilityRun == 0 && !focus.has_actors && !focus.has_actor_hosts &&
+                                !focus.has_imports && !focus.has_wrong_suspicions);
   const auto draw_options = focus.has_zone_faults ? draw_zone_options : draw_availability_options;
   SimulatedRandom option_random(seed);
   auto options = checks_availability ? std::optional(draw_options(option_random)) : std::nullopt;
   if (options) options->cluster_version = focus.cluster_version;
   if (options && focus.has_owner_leases) add_owner_leases(options->workload);
+  if (focus.has_actor_hosts) client::actor_group_count = kSimulatedGroupCount;
   Simulation simulation(seed, std::move(options), focus);
   const SimulatedScheduler& scheduler = simulation.get_scheduler();
   if (Result<void> started = simulation.start_cluster(); !started) return {started};
