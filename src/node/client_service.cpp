@@ -46,6 +46,7 @@ ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identi
       statuses_(loop, channels_, std::move(collect_status)),
       release_timer_(loop.create_timer([this] { release_delayed_reads(); })),
       node_list_timer_(loop.create_timer([this] { update_node_list(); })) {
+  store.observe_known_point(known_point);
   node_list_.mutable_node_list();
   node_list_timer_->start(kNodeListInterval);
 }

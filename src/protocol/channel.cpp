@@ -12,8 +12,9 @@
 namespace tillerkv {
 namespace {
 
-// A keepalive follows at most two ticks after the last message.
 constexpr int kTicksPerIdleTimeout = 8;
+// Between servers. Each side sends them for the other's timeout.
+constexpr int kKeepalivesPerIdleTimeout = 4;
 constexpr Duration kMinTickInterval = 5ms;
 constexpr std::size_t kMaxQueuedBytes = 4 * kMaxFrameBytes;
 constexpr std::size_t kMaxHelloBytes = 4096;
@@ -50,6 +51,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
       sent_instance_id_(context_->get_instance_id()),
       required_role_(required_role),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
+      initial_idle_timeout_(idle_timeout),
       idle_timeout_(idle_timeout),
       tick_interval_(idle_timeout / kTicksPerIdleTimeout) {
   connection_->set_handler(*this);
@@ -60,6 +62,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.set_name(identity.name);
   hello.set_address(identity.address);
   hello.set_zone(identity.zone);
+  hello.set_is_log_only(identity.is_log_only);
   hello.set_incarnation(identity.incarnation);
   if (!is_client_) hello.set_max_cluster_version(get_max_cluster_version());
   hello.set_idle_timeout_ms(to_milliseconds(idle_timeout));
@@ -145,6 +148,9 @@ void Channel::handle_frame(std::string_view payload) {
     return close_with_error(result.error());
   }
   if (is_repeated_hello || (peer_ && payload.empty())) return;
+  if (peer_ && !is_peer_client_ && message.hello().idle_timeout_ms() != 0) {
+    return set_min_idle_timeout(std::chrono::milliseconds(message.hello().idle_timeout_ms()));
+  }
   if (peer_ && message.has_ping() && !message.ping().is_reply()) {
     message.mutable_ping()->set_is_reply(true);
     return send_message(message);
@@ -181,10 +187,8 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   }
   is_peer_client_ = required_role_ == Role::read_only || peer_role_ < Role::server;
   connection_->set_max_frame_bytes(is_peer_client_ ? kMaxClientFrameBytes : kMaxFrameBytes);
-  const Duration peer_timeout = std::chrono::milliseconds(hello.idle_timeout_ms());
-  tick_interval_ = std::max(kMinTickInterval, std::min(idle_timeout_, peer_timeout) / kTicksPerIdleTimeout);
-  tick_timer_->start(tick_interval_);
   peer_ = std::move(*message.mutable_hello());
+  set_min_idle_timeout(Duration::zero());
   if (callbacks_->handlers.handle_open) callbacks_->handlers.handle_open();
   return {};
 }
@@ -208,8 +212,39 @@ void Channel::handle_tick() {
   }
   announce_instance();
   acknowledge_bytes(received_bytes);
-  if (!std::exchange(has_sent_since_tick_, false)) connection_->send_frame(proto::Message::default_instance());
-  tick_timer_->start(tick_interval_);
+  announce_min_idle_timeout();
+  send_keepalive();
+  if (!has_overflowed_) tick_timer_->start(tick_interval_);
+}
+
+void Channel::send_keepalive() {
+  unsent_duration_ = has_sent_since_tick_ ? Duration::zero() : unsent_duration_ + tick_interval_;
+  if (std::exchange(has_sent_since_tick_, false) || unsent_duration_ < keepalive_interval_) return;
+  connection_->send_frame(proto::Message::default_instance());
+  unsent_duration_ = {};
+}
+
+void Channel::announce_min_idle_timeout() {
+  if (!peer_ || !callbacks_->handlers.get_min_idle_timeout) return;
+  const Duration timeout = std::max(initial_idle_timeout_, callbacks_->handlers.get_min_idle_timeout());
+  // Each process that joins the cluster would otherwise cause a message on every channel.
+  if (std::chrono::abs(timeout - idle_timeout_) <= timeout / 4) return;
+  count_probe("idle_timeout_changed");
+  proto::Message message;
+  message.mutable_hello()->set_idle_timeout_ms(to_milliseconds(timeout));
+  send_frame(message);
+  set_min_idle_timeout(timeout);
+}
+
+void Channel::set_min_idle_timeout(Duration timeout) {
+  idle_timeout_ = std::max(initial_idle_timeout_, timeout);
+  const Duration peer_timeout = std::max<Duration>(std::chrono::milliseconds(peer_->idle_timeout_ms()), timeout);
+  tick_interval_ = std::max(kMinTickInterval, std::min(idle_timeout_, peer_timeout) / kTicksPerIdleTimeout);
+  // is_peer_silent relies on a client's keepalive at each tick.
+  if (!is_client_ && !is_peer_client_) keepalive_interval_ = peer_timeout / kKeepalivesPerIdleTimeout;
+  // The silence so far was permitted by the earlier timeout.
+  idle_duration_ = {};
+  if (!has_overflowed_) tick_timer_->start(tick_interval_);
 }
 
 bool Channel::is_peer_silent(Duration min_duration) const {

@@ -23,6 +23,7 @@ struct Identity {
   proto::CommitPoint known_point;
   std::shared_ptr<ClusterContext> context = std::make_shared<ClusterContext>();
   std::string zone;
+  bool is_log_only = false;
 };
 
 // The result of a message handler for a message type that it does not accept.
@@ -48,6 +49,9 @@ class Channel : private ConnectionHandler {
     std::function<void(const Error&)> handle_close;
     // Optional. The peer has received more bytes, possibly of an incomplete message.
     std::function<void()> handle_acknowledgement;
+    // Optional, on one side of a channel between servers. Both sides' idle timeouts are at least about the result,
+    // which saves keepalives. It is polled, and must be zero before cluster version 5.
+    std::function<Duration()> get_min_idle_timeout;
   };
 
   // Closes after receiving nothing for `idle_timeout`, or if the peer's role is below `required_role`.
@@ -93,6 +97,9 @@ class Channel : private ConnectionHandler {
   void announce_instance();
   std::size_t get_max_queued_bytes() const;
   void handle_tick();
+  void announce_min_idle_timeout();
+  void set_min_idle_timeout(Duration timeout);
+  void send_keepalive();
   void acknowledge_bytes(std::uint64_t received_bytes);
   void send_close_reason(const Error& error);
   void close_with_error(const Error& error);
@@ -109,8 +116,11 @@ class Channel : private ConnectionHandler {
   Role peer_role_ = Role::read_only;
   std::optional<proto::Hello> peer_;
   std::unique_ptr<Timer> tick_timer_;
+  Duration initial_idle_timeout_;
   Duration idle_timeout_;
   Duration tick_interval_;
+  Duration keepalive_interval_{};  // Zero for a keepalive at each tick without output.
+  Duration unsent_duration_{};
   // Counted in ticks, not read from the clock, so that a pause of this process does not close its channels.
   Duration idle_duration_{};
   std::uint64_t received_bytes_at_tick_ = 0;

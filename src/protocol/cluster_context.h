@@ -23,6 +23,13 @@ struct UndecidedRecords {
   std::uint64_t voted_epoch = 0;  // Of the last recovery election in which this disk has voted.
 };
 
+// What message_intervals.h depends on. All are 0 until the first notice.
+struct ClusterSize {
+  std::uint16_t node_count = 0;
+  std::uint16_t server_count = 0;  // Of table servers.
+  std::uint32_t cluster_version = 0;
+};
+
 // What all loops and channels of one process know about their cluster. Thread-safe.
 class ClusterContext {
  public:
@@ -75,7 +82,11 @@ class ClusterContext {
   std::uint64_t get_witnessed_log_generation() const { return witnessed_log_generation_; }
   void set_witnessed_log_generation(std::uint64_t generation) { witnessed_log_generation_ = generation; }
 
+  ClusterSize get_size() const { return size_.load(std::memory_order_relaxed); }
+  void set_size(ClusterSize size) { size_.store(size, std::memory_order_relaxed); }
+
  private:
+  alignas(sizeof(ClusterSize)) std::atomic<ClusterSize> size_;
   std::atomic<std::uint64_t> witnessed_log_generation_ = 0;
   std::atomic<std::uint64_t> instance_id_ = 0;
   std::atomic<bool> is_superseded_ = false;

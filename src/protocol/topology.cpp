@@ -53,6 +53,7 @@ proto::Server describe_server(const proto::Hello& peer) {
   server.set_name(peer.name());
   server.set_address(peer.address());
   server.set_zone(peer.zone());
+  server.set_is_log_only(peer.is_log_only());
   server.set_disk_id(get_newest_disk_id(peer));
   return server;
 }
@@ -152,17 +153,25 @@ proto::Topology create_initial_topology(std::span<const proto::Server> servers, 
   proto::Topology topology;
   topology.set_index(kGenesisPoint.index);
   topology.set_log_generation(1);
-  proto::Shard& shard = *topology.add_shards();
-  std::map<std::string, int> domain_server_counts;
-  std::multimap<int, std::string> names_by_rank;  // The rank of a server is its index within its failure domain.
-  for (const auto& server : servers) {
-    *topology.add_servers() = server;
-    names_by_rank.emplace(domain_server_counts[get_failure_domain(server)]++, server.name());
-  }
-  for (const auto& [rank, name] : names_by_rank) {
-    if (topology.log_members_size() < log_member_count) topology.add_log_members(name);
-    if (shard.replicas_size() < kShardReplicaCount) shard.add_replicas(name);
-  }
+  topology.mutable_servers()->Assign(servers.begin(), servers.end());
+  // `get_rank` receives a server, and the number of selected servers in its failure domain.
+  const auto select_servers = [&](auto& names, int count, const auto& get_rank) {
+    std::map<std::string, int> domain_counts;
+    while (names.size() < std::min<std::ptrdiff_t>(count, std::ssize(servers))) {
+      const proto::Server& server = *std::ranges::min_element(servers, {}, [&](const proto::Server& candidate) {
+        return std::pair(contains_name(names, candidate.name()),
+                         get_rank(candidate, domain_counts[get_failure_domain(candidate)]));
+      });
+      *names.Add() = server.name();
+      ++domain_counts[get_failure_domain(server)];
+    }
+  };
+  select_servers(*topology.mutable_log_members(), log_member_count, [](const proto::Server& server, int domain_count) {
+    return std::pair(domain_count, !server.is_log_only());
+  });
+  select_servers(
+      *topology.add_shards()->mutable_replicas(), kShardReplicaCount,
+      [](const proto::Server& server, int domain_count) { return std::pair(server.is_log_only(), domain_count); });
   return topology;
 }
 

@@ -42,6 +42,8 @@ inline bool is_log_assigned(const proto::Topology& topology, std::string_view se
   return contains_name(topology.log_members(), server_name) || contains_name(topology.log_learners(), server_name);
 }
 
+inline bool can_receive_shards(const proto::Server& server) { return !server.is_draining() && !server.is_log_only(); }
+
 // Returns the name of the servers that can fail together with `server`: its zone, or without one "server NAME".
 inline std::string get_failure_domain(const proto::Server& server) {
   return server.zone().empty() ? "server " + server.name() : server.zone();
@@ -66,7 +68,7 @@ bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& p
 bool is_disk_bindable(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status);
 // Returns the ID that only the process that sent `peer` and its verified successors have; 0 if it is no table server.
 std::uint64_t get_newest_disk_id(const proto::Hello& peer);
-// Returns the name, the address, the zone and the newest disk ID in `peer`.
+// Returns the name, the address, the zone, the role and the newest disk ID in `peer`.
 proto::Server describe_server(const proto::Hello& peer);
 
 // Returns the epoch and the index of the last record. An election adopts the log with the highest, and its topology.
@@ -100,7 +102,8 @@ KeyRange get_shard_range(const proto::Topology& topology, int shard_index);
 
 Result<void> validate_topology(const proto::Topology& topology);
 // Returns the topology of a new cluster: `log_member_count` servers hold the log, and three hold one shard. They are
-// the first of `servers` that use the failure domains evenly.
+// the first of `servers` that use the failure domains evenly. Log-only servers are preferred for the log, and hold the
+// shard only for lack of others.
 proto::Topology create_initial_topology(std::span<const proto::Server> servers, int log_member_count);
 
 }  // namespace tillerkv

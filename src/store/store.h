@@ -38,6 +38,9 @@ class Store {
   virtual NodeRegistry& get_node_registry() = 0;
   virtual WatchSource& get_watch_source() = 0;
   virtual Administration& get_administration() = 0;
+  // `point` is the newest that the node knows, and outlives the store. A store may poll it, to notice sooner that a
+  // source of watches or subscriptions has stalled.
+  virtual void observe_known_point(const CommitPoint& /*point*/) {}
   // The result must be destroyed before the store and `listener`.
   virtual std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::Listener& listener) = 0;
 };

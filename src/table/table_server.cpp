@@ -16,6 +16,7 @@ Result<std::unique_ptr<TableServer>> TableServer::open(Host& host, TableOptions 
   EventLoop& log_loop = host.create_loop("log");
   Identity identity{options.cluster_id, options.name, options.address, log_loop.draw_random() | 1};
   identity.zone = options.zone;
+  identity.is_log_only = options.is_log_only;
   Result<RecoveredLog> log = recover_log(host.get_file_system(), identity, options.log);
   RETURN_IF_ERROR(log);
   // The configured servers may all have been replaced since.

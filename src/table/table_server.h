@@ -19,6 +19,10 @@ struct TableOptions {
   std::string name;     // Unique in the cluster, and the same after a restart.
   std::string address;  // At which other processes reach this one.
   std::string zone;     // Empty: the server is its own failure domain.
+  // The server is preferred for the log, and receives no shards. In a large cluster, that saves a log member the
+  // packets of reads and subscriptions. It is off by default, because it takes further machines. See
+  // journal/message-budgets.md.
+  bool is_log_only = false;
   std::vector<std::string> table_addresses;
   LogOptions log;
   ShardOptions shard;

@@ -32,10 +32,10 @@ std::vector<std::string> list_tables_without_zone(const proto::Topology& topolog
 }
 
 // Draining servers do not count, because they receive nothing.
-int count_usable_domains(const proto::Topology& topology) {
+int count_usable_domains(const proto::Topology& topology, bool is_for_shards) {
   std::set<std::string> domains;
   for (const proto::Server& server : topology.servers()) {
-    if (!server.is_draining()) domains.insert(get_failure_domain(server));
+    if (is_for_shards ? can_receive_shards(server) : !server.is_draining()) domains.insert(get_failure_domain(server));
   }
   return static_cast<int>(domains.size());
 }
@@ -110,7 +110,7 @@ std::string describe_zone_tolerance(const ClusterState& state, const std::vector
 
 int count_misplaced_shards(const proto::Topology& topology) {
   const FailureDomains domains(topology);
-  const int usable_count = count_usable_domains(topology);
+  const int usable_count = count_usable_domains(topology, /*is_for_shards=*/true);
   return static_cast<int>(std::ranges::count_if(topology.shards(), [&](const proto::Shard& shard) {
     return domains.list_domains(shard.replicas()).count_domains() < std::min(shard.replicas_size(), usable_count);
   }));
@@ -124,7 +124,9 @@ void add_placement_problems(const ClusterState& state, std::vector<Problem>& pro
                                     "server in another zone has space",
                                     shard_count)});
   }
-  if (topology.log_members_size() < kMinLogReplicaCount || count_usable_domains(topology) < kMinLogReplicaCount) return;
+  if (topology.log_members_size() < kMinLogReplicaCount ||
+      count_usable_domains(topology, /*is_for_shards=*/false) < kMinLogReplicaCount)
+    return;
   const FailureDomains domains(topology);
   for (int domain = 0; domain < std::ssize(domains.get_names()); ++domain) {
     if (LogQuorum(topology).is_reached([&](const std::string& name) { return domains.get_domain(name) != domain; }))

@@ -66,6 +66,7 @@ Json describe_table(const std::string& name, const TableState& table, const prot
       {"name", name},
       {"address", table.address},
       {"zone", describe_zone_name(server ? server->zone() : "")},
+      {"is_log_only", server && server->is_log_only()},
       {"maintenance_seconds", server ? compute_maintenance_seconds(*server) : 0},
       {"is_reachable", table.log || is_refused},
       {"state", is_refused ? "unknown" : get_table_state_name(name, problems, server && server->is_draining())},

@@ -197,6 +197,7 @@ void add_table_command(CLI::App& app) {
                       "Least silence after which the leader is suspected; the timeout follows the network");
   add_duration_option(command, "--max-suspicion-ms", options.log.max_suspicion, 1ms, "Greatest such silence")
       ->default_str("--lease-ms");
+  command.add_flag("--log-only", options.is_log_only, "Hold no rows: be a log replica, or the spare that replaces one");
   command.add_option("--log-dir", options.log.storage.directory, "Directory for the log, for example on its own disk")
       ->check([](const std::string& path) { return path.empty() ? "" : check_local_path(path); });
   add_mebibytes_option(command, "--log-retention-mib", options.log.retention_bytes,

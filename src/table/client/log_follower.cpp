@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/message_intervals.h"
 #include "runtime/failure_detector.h"
 #include "runtime/peer_backoff.h"
 
@@ -17,16 +18,17 @@ constexpr FailureDetector::Options kDetection{.min_timeout = 9ms, .max_timeout =
 // replacement until a record arrives, since every source may have to read the record from a slow disk.
 constexpr Duration kReplacementCost = 50ms;
 constexpr int kMaxCostFactor = 32;
-// A replica is current if it announces what was committed this long ago. Notices come every 100 ms.
-constexpr Duration kSourceCheckInterval = 250ms;
+// A replica is current if it announces what was committed one notice interval and this long ago.
+constexpr Duration kSourceCheckMargin = 150ms;
 // After leaving a source, the follower does not return to its preferred one for this long.
 constexpr PeerBackoff::Options kBackoff{.min_duration = 2s, .max_duration = 8s, .repetition_interval = 500ms};
 constexpr Duration kHintLifetime = 1s;
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{1} << 20;
 constexpr Duration kWindowDoublingInterval = 500ms;
 constexpr std::int64_t kMaxWindowDoublings = 16;
-// With fewer table servers, waking the threads of a FollowerHub would cost a source as much as sending the records.
-constexpr int kMinServerCountForHub = 18;
+// A FollowerHub serves each follower within three intervals, and has half as many followers again while a member is
+// down.
+constexpr int kFollowIntervalsPerTimeout = 5;
 // Of a source that has trimmed the next record.
 constexpr int kGapScore = 2;
 
@@ -102,6 +104,13 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     const ClusterContext& context = *directory_.get_identity().context;
     return directory_.get_topology() && !context.has_fork() && !context.has_diverged();
   }
+  ClusterSize get_cluster_size() const { return directory_.get_identity().context->get_size(); }
+  bool needs_hub() const {
+    return options_.filter && !is_source_local() && get_cluster_size().server_count >= kMinServerCountForHub;
+  }
+  Duration get_follow_interval() const {
+    return is_source_hub_ ? compute_follow_interval(get_cluster_size()) : Duration::zero();
+  }
   bool is_record_awaited() const { return lowest_hint_.index >= next_index_; }
   bool is_source_local() const { return source_name_ == options_.server_name; }
 
@@ -115,7 +124,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
 
   Duration get_replacement_cost() const {
     const bool is_urgent = is_record_awaited() && !is_source_local() && channel_ && channel_->is_open();
-    return (is_urgent ? kDetection.min_timeout : kReplacementCost) * cost_factor_ - kDetection.min_timeout;
+    return (is_urgent ? kDetection.min_timeout : kReplacementCost) * cost_factor_ - kDetection.min_timeout +
+           kFollowIntervalsPerTimeout * get_follow_interval();
   }
 
   void handle_suspicion_change() {
@@ -142,7 +152,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
                     : options_.server_name;
   }
 
-  // Returns to the preferred replica, or leaves a remote one that delivers records but lags.
+  // Returns to the preferred replica, leaves a remote one that delivers records but lags, or follows the cluster's
+  // size.
   void check_source(Instant now) {
     const auto is_current = [&](const Replica* replica) {
       return replica && directory_.is_log_member(*replica) && !has_trimmed(*replica) &&
@@ -158,12 +169,14 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
       count_probe("follower_source_lagged");
       if (now >= backoff_.get_end_time()) avoid_source();
       if (const Replica* other = select_source(); is_current(other)) connect_source(*other);
+    } else if (source && is_source_hub_ != needs_hub()) {
+      connect_source(*source);
     }
     schedule_source_check();
   }
 
   void schedule_source_check() {
-    source_check_time_ = loop_.get_time() + kSourceCheckInterval;
+    source_check_time_ = loop_.get_time() + compute_notice_interval(get_cluster_size()) + kSourceCheckMargin;
     commit_index_at_check_ = directory_.get_commit_point().index;
   }
 
@@ -216,16 +229,18 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     source_name_ = replica.name;
     close_channel();
     consumed_bytes_ = reported_bytes_ = pending_bytes_ = 0;
-    const bool uses_hub =
-        options_.filter && !is_source_local() && directory_.get_topology()->servers_size() >= kMinServerCountForHub;
-    const Service service = uses_hub ? Service::follower : Service::log;
-    channel_ = std::make_unique<Channel>(loop_, loop_.connect(replica.link->get_address(), service),
-                                         directory_.get_identity(), kIdleTimeout, Role::server,
-                                         Channel::Handlers{
-                                             .handle_open = [this] { detector_.record_arrival(); },
-                                             .handle_message = std::bind_front(&Implementation::handle_message, this),
-                                             .handle_close = [this](const Error&) { handle_close(); },
-                                         });
+    is_source_hub_ = needs_hub();
+    next_hint_time_ = {};
+    const Service service = is_source_hub_ ? Service::follower : Service::log;
+    channel_ = std::make_unique<Channel>(
+        loop_, loop_.connect(replica.link->get_address(), service), directory_.get_identity(), kIdleTimeout,
+        Role::server,
+        Channel::Handlers{
+            .handle_open = [this] { detector_.record_arrival(); },
+            .handle_message = std::bind_front(&Implementation::handle_message, this),
+            .handle_close = [this](const Error&) { handle_close(); },
+            .get_min_idle_timeout = [this] { return compute_notice_idle_timeout(get_cluster_size()); },
+        });
     proto::Message message;
     proto::FollowRequest& request = *message.mutable_follow_request();
     request.set_next_index(next_index_);
@@ -257,6 +272,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     }
     if (!message.has_follow_batch()) return reject_message(message);
     detector_.record_arrival();
+    next_hint_time_ = {};
     if (!can_follow()) return make_error(ErrorCode::wrong_cluster, "the history has forked");
     proto::FollowBatch& batch = *message.mutable_follow_batch();
     if (batch.has_base() && batch.base().point().index() >= next_index_) {
@@ -307,11 +323,14 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
 
   void handle_hint_timer() {
     if (timed_hint_index_ < next_index_ && newest_hint_.index >= next_index_) return add_commit_hint(newest_hint_);
-    send_hints();
     expect_record();
+    // One hint for each batch is enough to get priority at a FollowerHub.
+    if (loop_.get_time() < next_hint_time_) return hint_timer_->start(kHintDelay);
+    send_hints();
   }
 
   void send_hints() {
+    if (newest_hint_.index >= next_index_) next_hint_time_ = loop_.get_time() + get_follow_interval();
     if (lowest_hint_.index >= next_index_) send_progress(lowest_hint_);
     if (newest_hint_.index >= next_index_ && newest_hint_.index != lowest_hint_.index) send_progress(newest_hint_);
   }
@@ -336,6 +355,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
 
   std::unique_ptr<Channel> channel_;
   std::string source_name_;
+  bool is_source_hub_ = false;
+  Instant next_hint_time_;
   Instant source_check_time_;
   std::uint64_t commit_index_at_check_ = 0;
   PeerBackoff backoff_{kBackoff};

@@ -5,14 +5,18 @@
 #include <tuple>
 
 #include "common/test_hooks.h"
+#include "protocol/message_intervals.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
-// A replica sends its version about every 100 ms while it has subscriptions, so it rarely needs a probe.
-constexpr FailureDetector::Options kDetection{.min_timeout = 300ms, .max_timeout = kIdleTimeout};
-constexpr Duration kProgressInterval = 500ms;
+constexpr FailureDetector::Options kDetection{.min_timeout = 35ms, .max_timeout = kIdleTimeout};
+// A wrong suspicion repeats all registrations, usually from many nodes at once, so the timeout grows with their number.
+constexpr Duration kCostPerRegistration = 10us;
+constexpr Duration kMaxRegistrationCost = 300ms;
+constexpr int kTicksPerProgressCheck = 4;
+constexpr Duration kLagCheckInterval = 500ms;
 // The leader slows commits before the second-best replica of a shard lags this much, so another one is better.
 constexpr std::size_t kLagCheckCount = 5;
 constexpr Duration kBackoffDuration = 10s;
@@ -46,15 +50,24 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
     selected = &replica;
     lowest_rank = rank;
   }
-  if (!progress_timer_->is_pending()) progress_timer_->start(kProgressInterval);
-  if (!selected || selected->channel) return selected;
+  if (!progress_timer_->is_pending()) progress_timer_->start(kMinProgressCheckInterval / kTicksPerProgressCheck);
+  if (!selected) return nullptr;
+  selected->reported_index = 0;
+  if (selected->channel) return selected;
   selected->committed_indexes.clear();
   if (!selected->detector) selected->detector = create_detector(*selected);
   selected->channel = std::make_unique<Channel>(
       loop_, loop_.connect(directory_.find_address(selected->name), Service::watch), directory_.get_identity(),
       kIdleTimeout, Role::server,
-      Channel::Handlers{.handle_message = std::bind_front(&NotifierPool::handle_message, this, std::ref(*selected)),
-                        .handle_close = std::bind_front(&NotifierPool::handle_close, this, std::ref(*selected))});
+      Channel::Handlers{.handle_open = [selected] { selected->detector->measure_round_trip(); },
+                        .handle_message = std::bind_front(&NotifierPool::handle_message, this, std::ref(*selected)),
+                        .handle_close = std::bind_front(&NotifierPool::handle_close, this, std::ref(*selected)),
+                        .get_min_idle_timeout =
+                            [this, selected] {
+                              return selected->detector->is_suspected()
+                                         ? Duration::zero()
+                                         : compute_notice_idle_timeout(get_cluster_size());
+                            }});
   return selected;
 }
 
@@ -65,7 +78,9 @@ std::unique_ptr<FailureDetector> NotifierPool::create_detector(Replica& replica)
           .send_probe = [&replica](std::uint64_t id) { replica.channel->send_message(create_ping(id)); },
           .handle_change = [this, &replica] { handle_suspicion_change(replica); },
           .is_receiving = [&replica] { return replica.channel->take_transfer_progress(); },
-          .owes_reply = handlers_.has_registrations});
+          .get_fixed_cost =
+              [&replica] { return std::min(replica.registration_count * kCostPerRegistration, kMaxRegistrationCost); },
+          .owes_reply = [&replica] { return replica.owes_point; }});
 }
 
 // After a loss, all nodes register again at once, which can silence the remaining replicas. Leaving those too would
@@ -97,8 +112,22 @@ Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& mess
   if (message.has_ping()) replica.detector->record_probe_reply(message.ping().id());
   replica.detector->record_arrival();
   if (message.has_ping()) return {};
-  if (!message.has_watch_reply() || message.watch_reply().id() != 0) return handlers_.handle_message(replica, message);
-  const std::uint64_t index = message.watch_reply().point().index();
+  if (message.has_watch_reply() && message.watch_reply().id() == 0) {
+    replica.owes_point = false;
+    return record_point(replica, message.watch_reply().point().index());
+  }
+  if (message.has_subscription_reply()) {
+    RETURN_IF_ERROR(record_point(replica, message.subscription_reply().point().index()));
+  }
+  return handlers_.handle_message(replica, message);
+}
+
+// A replica that is cut off from the log keeps its connections, and would never report a write.
+Result<void> NotifierPool::record_point(Replica& replica, std::uint64_t index) {
+  replica.reported_index = index;
+  replica.report_time = loop_.get_time();
+  if (replica.report_time - replica.lag_check_time < kLagCheckInterval) return {};
+  replica.lag_check_time = replica.report_time;
   replica.committed_indexes.push_back(directory_.get_commit_point().index);
   if (replica.committed_indexes.size() < kLagCheckCount) return {};
   const std::uint64_t expected_index = replica.committed_indexes.front();
@@ -114,6 +143,7 @@ Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& mess
 void NotifierPool::handle_close(Replica& replica, const Error& cause) {
   count_probe("watch_replica_lost");
   replica.channel.reset();
+  replica.owes_point = false;
   replica.detector->stop_monitoring();
   if (first_loss_time_ < loop_.get_time() - kBackoffDuration) first_loss_time_ = loop_.get_time();
   replica.loss_count = std::min(replica.loss_count + 1, kShardReplicaCount);
@@ -121,14 +151,23 @@ void NotifierPool::handle_close(Replica& replica, const Error& cause) {
   handlers_.handle_loss(replica, cause);
 }
 
-// A replica that is cut off from the log keeps its connections, and would never report a write.
 void NotifierPool::check_progress() {
-  if (!handlers_.has_registrations()) return;
-  progress_timer_->start(kProgressInterval);
+  const auto replica_count =
+      std::ranges::count_if(replicas_, [](const auto& entry) { return entry.second.registration_count > 0; });
+  if (replica_count == 0) return;
+  const Duration interval = compute_progress_check_interval(get_cluster_size(), static_cast<int>(replica_count));
+  progress_timer_->start(interval / kTicksPerProgressCheck);
+  const Instant now = loop_.get_time();
   proto::Message message;
   message.mutable_watch_request();
-  for (const auto& [name, replica] : replicas_) {
-    if (replica.channel) replica.channel->send_message(message);
+  for (auto& [name, replica] : replicas_) {
+    if (replica.registration_count == 0 || !replica.channel || !replica.channel->is_open() || replica.owes_point ||
+        replica.reported_index >= directory_.get_newest_index() || now - replica.report_time < interval) {
+      continue;
+    }
+    replica.owes_point = true;
+    replica.channel->send_message(message);
+    replica.detector->record_request();
   }
 }
 

@@ -11,8 +11,9 @@
 
 namespace tillerkv {
 
-// Connections to the Service::watch of shard replicas, opened on demand. A replica that is silent, or about 2 s
-// behind the log, is disconnected, and one that has failed is avoided for a while.
+// Connections to the Service::watch of shard replicas, opened on demand. A replica with registrations is asked for its
+// commit point while the node knows a newer one. If it does not answer, or is about 2 s behind the log, it is
+// disconnected, and avoided for a while.
 class NotifierPool {
  public:
   // Lives as long as the pool.
@@ -21,9 +22,14 @@ class NotifierPool {
     std::unique_ptr<Channel> channel;           // Null after a loss, until the replica is selected again.
     std::unique_ptr<FailureDetector> detector;  // Null until the first selection.
     std::optional<Instant> failure_time;
-    int loss_count = 0;  // Of channels, since the replica last passed a progress check or its backoff expired.
-    // The committed index of the log at each of the last progress checks, oldest first.
+    int loss_count = 0;  // Of channels, since the replica last passed a lag check or its backoff expired.
+    std::int64_t registration_count = 0;  // The pool's owner maintains it.
+    std::uint64_t reported_index = 0;     // Of its last point; 0 after a selection.
+    Instant report_time;
+    bool owes_point = false;
+    // The committed index of the log at each of the last lag checks, oldest first.
     std::deque<std::uint64_t> committed_indexes;
+    Instant lag_check_time;
     bool is_local = false;  // It is in the zone of this process, according to the topology with zone_topology_index.
     std::uint64_t zone_topology_index = 0;
   };
@@ -31,8 +37,6 @@ class NotifierPool {
   struct Handlers {
     std::function<Result<void>(Replica&, proto::Message&)> handle_message;
     std::function<void(Replica&, const Error& cause)> handle_loss;
-    // Progress is checked from a selection until this returns false.
-    std::function<bool()> has_registrations;
   };
 
   NotifierPool(EventLoop& loop, const ReplicaDiscovery& directory, Handlers handlers);
@@ -49,7 +53,9 @@ class NotifierPool {
   void handle_close(Replica& replica, const Error& cause);
   std::unique_ptr<FailureDetector> create_detector(Replica& replica);
   void handle_suspicion_change(Replica& replica);
+  Result<void> record_point(Replica& replica, std::uint64_t index);
   void check_progress();
+  ClusterSize get_cluster_size() const { return directory_.get_identity().context->get_size(); }
 
   EventLoop& loop_;
   const ReplicaDiscovery& directory_;

@@ -31,6 +31,7 @@ class QuorumStore : public Store, private NodeRegistry {
   NodeRegistry& get_node_registry() override { return *this; }
   WatchSource& get_watch_source() override { return watches_; }
   Administration& get_administration() override { return administration_; }
+  void observe_known_point(const CommitPoint& point) override { discovery_.observe_point(point); }
   std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::Listener& listener) override {
     return std::make_unique<SubscriptionRouter>(loop_, discovery_, listener);
   }

@@ -7,6 +7,7 @@
 #include "protocol/cluster_version.h"
 #include "protocol/fork_detection.h"
 #include "protocol/log_quorum.h"
+#include "protocol/message_intervals.h"
 #include "protocol/topology_difference.h"
 
 namespace tillerkv {
@@ -39,7 +40,11 @@ const proto::Presence& ReplicaDiscovery::get_presence(const Replica& replica) co
 
 void ReplicaDiscovery::handle_tick() {
   tick_timer_->start(kTickInterval);
-  send_history_report();
+  if (const Instant now = loop_.get_time(); now >= report_time_) {
+    // As often as a keepalive, which it replaces.
+    report_time_ = now + compute_notice_idle_timeout(identity_.context->get_size()) / 4 - kTickInterval / 2;
+    send_history_report();
+  }
   // The configured servers may all have been replaced. Any server that has connected to this one knows the new ones.
   const bool has_source = topology_ && std::ranges::any_of(selected_replicas_, [](const auto& entry) {
                             return entry.second->has_notice && !entry.second->notice.is_vacant();
@@ -128,6 +133,11 @@ void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed
     select_replicas();
     if (handlers_.handle_change) handlers_.handle_change();
   };
+  handlers.get_min_idle_timeout = [this, &replica] {
+    const bool may_lead = replica.notice.holder_address() == identity_.address ||
+                          contains_name(replica.notice.standbys(), identity_.address);
+    return may_lead ? Duration::zero() : compute_notice_idle_timeout(identity_.context->get_size());
+  };
   replica.link = std::make_unique<Link>(loop_, identity_, address, Service::log, kIdleTimeout, std::move(handlers));
 }
 
@@ -200,6 +210,7 @@ void ReplicaDiscovery::adopt_notice(Replica& replica, const TopologyPtr& topolog
     }
     identity_.context->set_log_addresses(std::move(addresses));
   }
+  update_cluster_size();
   if (topology || !find_replica(replica.name)) select_replicas();
   if (!notice.history().fork_reason().empty()) record_fork(notice.history().fork_reason());
   const std::uint64_t known_index = known_point_.index;
@@ -210,6 +221,17 @@ void ReplicaDiscovery::adopt_notice(Replica& replica, const TopologyPtr& topolog
   commit_point_.advance_to(decode_point(notice.commit_point()));
   connect_members(*topology_);
   if (handlers_.handle_change) handlers_.handle_change();
+}
+
+void ReplicaDiscovery::update_cluster_size() const {
+  int node_count = 0;
+  for (const auto& [address, replica] : replicas_) {
+    node_count = std::max(node_count, get_presence(replica).node_addresses_size());
+  }
+  identity_.context->set_size(
+      {.node_count = static_cast<std::uint16_t>(cluster_size_factor * node_count),
+       .server_count = static_cast<std::uint16_t>(cluster_size_factor * topology_->servers_size()),
+       .cluster_version = get_cluster_version(*topology_)});
 }
 
 void ReplicaDiscovery::add_known_point(const CommitPoint& point) {

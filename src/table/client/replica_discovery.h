@@ -50,6 +50,10 @@ class ReplicaDiscovery {
   const CommitPoint& get_known_point() const { return known_point_; }
   // Reports a committed point from another source than a notice.
   void add_known_point(const CommitPoint& point);
+  // `point` is the newest that this loop's owner knows. It must outlive this object.
+  void observe_point(const CommitPoint& point) { observed_point_ = &point; }
+  // The index of that point or of get_commit_point, whichever is higher.
+  std::uint64_t get_newest_index() const { return std::max(observed_point_->index, commit_point_.index); }
   // Compares the committed `point` with the known history, and extends that. The next report carries it.
   void merge_point(const CommitPoint& point);
   // Returns the address at which table server `name` listens now, or an empty string.
@@ -100,6 +104,7 @@ class ReplicaDiscovery {
   void update_seed_links();
   Result<void> handle_notice(Replica& replica, proto::LogNotice& notice);
   void adopt_notice(Replica& replica, const TopologyPtr& topology);
+  void update_cluster_size() const;
   bool may_join_cluster(const Replica& replica, const proto::Topology& topology) const;
   bool may_belong_to_other_instance(const Replica& replica) const;
   void select_replicas();
@@ -120,10 +125,12 @@ class ReplicaDiscovery {
   TopologyPtr topology_;
   CommitPoint commit_point_;
   CommitPoint known_point_;
+  const CommitPoint* observed_point_ = &commit_point_;
   std::vector<std::string> seed_addresses_;
   std::set<std::string> reached_seed_addresses_;
   std::set<std::string> reported_seed_addresses_;
   bool was_lease_held_ = true;  // At the last update_seed_links.
+  Instant report_time_;         // Of the next periodic HistoryReport.
   NodeIntroducer introducer_;
   std::unique_ptr<Timer> tick_timer_;
 };

@@ -5,7 +5,7 @@
 namespace tillerkv {
 namespace {
 
-// The minimum for a stream without updates. A replica sends its point at least every 100 ms.
+// The minimum for a stream without updates. It is below kMinPointInterval.
 constexpr Duration kPointInterval = 80ms;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
 // The last part of a range may be split again.
@@ -32,11 +32,9 @@ SubscriptionRouter::SubscriptionRouter(EventLoop& loop, const ReplicaDiscovery& 
       listener_(listener),
       pool_(loop, directory,
             {.handle_message = std::bind_front(&SubscriptionRouter::handle_message, this),
-             .handle_loss =
-                 [this](Replica& replica, const Error& /*cause*/) {
-                   for (const std::uint64_t id : list_streams(replica)) remove_stream(id, /*notifies_client=*/true);
-                 },
-             .has_registrations = [this] { return !streams_.empty(); }}) {}
+             .handle_loss = [this](Replica& replica, const Error& /*cause*/) {
+               for (const std::uint64_t id : list_streams(replica)) remove_stream(id, /*notifies_client=*/true);
+             }}) {}
 
 void SubscriptionRouter::end_stream(std::uint64_t client_id, std::uint64_t stream_id) {
   if (stream_id == 0) end_client_streams(client_id);
@@ -53,6 +51,7 @@ void SubscriptionRouter::cancel_subscriptions(std::uint64_t client_id, std::uint
     return remove_stream(stream_id, /*notifies_client=*/true);
   }
   stream.cancellable_count -= id_count;
+  stream.replica->registration_count -= static_cast<std::int64_t>(id_count);
   proto::Message message;
   message.mutable_subscription_request()->set_stream_id(stream_id);
   message.mutable_subscription_request()->set_cancelled_ids(std::string(ids));
@@ -114,6 +113,7 @@ void SubscriptionRouter::add_subscriptions(std::uint64_t client_id, std::string_
     routes.routes.emplace_back(stream_id, std::move(batch.ids));
     if (stream_id == 0) continue;
     streams_.at(stream_id).cancellable_count += batch.count;
+    streams_.at(stream_id).replica->registration_count += static_cast<std::int64_t>(batch.count);
     proto::Message message;
     message.mutable_subscription_request()->set_stream_id(stream_id);
     message.mutable_subscription_request()->set_subscriptions(std::move(batch.subscriptions));
@@ -195,6 +195,7 @@ std::vector<std::uint64_t> SubscriptionRouter::list_streams(const Replica& repli
 void SubscriptionRouter::remove_stream(std::uint64_t stream_id, bool notifies_client) {
   const Stream stream = streams_.extract(stream_id).mapped();
   client_streams_.erase({stream.client_id, stream_id});
+  stream.replica->registration_count -= static_cast<std::int64_t>(stream.cancellable_count);
   if (stream.replica->channel) {
     proto::Message message;
     message.mutable_subscription_request()->set_stream_id(stream_id);

@@ -14,8 +14,7 @@ WatchRouter::WatchRouter(EventLoop& loop, const ReplicaDiscovery& directory)
     : directory_(directory),
       pool_(loop, directory,
             {.handle_message = std::bind_front(&WatchRouter::handle_message, this),
-             .handle_loss = std::bind_front(&WatchRouter::drop_replica, this),
-             .has_registrations = [this] { return !watches_.empty(); }}),
+             .handle_loss = std::bind_front(&WatchRouter::drop_replica, this)}),
       loss_timer_(loop.create_timer([this] { report_losses(); })) {}
 
 std::size_t WatchRouter::count_registrations(const KeyRange& range) const {
@@ -46,6 +45,7 @@ Result<std::uint64_t> WatchRouter::add_watch(const KeyRange& range, Callback cal
     request.set_begin(std::max(range.begin, topology->shards(shard_index).begin()));
     request.set_end(std::string(std::min<std::string_view>(range.end, get_shard_end(*topology, shard_index++))));
     replica->channel->send_message(message);
+    ++replica->registration_count;
   }
   watches_.emplace_hint(watches_.end(), id, Watch{.callback = std::move(callback), .parts = std::move(parts)});
   return id;
@@ -68,7 +68,7 @@ Result<void> WatchRouter::handle_message(Replica& replica, proto::Message& messa
       watch.callback(WatchEvent{/*is_registration=*/true, watch.point});
     return {};
   }
-  watch.parts[reply.id() - entry->first] = nullptr;
+  --std::exchange(watch.parts[reply.id() - entry->first], nullptr)->registration_count;
   if (reply.has_error()) {
     pool_.avoid_replica(replica);
     watch.callback(std::unexpected(decode_error(reply.error())));
@@ -110,7 +110,8 @@ WatchRouter::Watches::iterator WatchRouter::remove_watch(Watches::iterator entry
   proto::Message message;
   message.mutable_watch_request()->set_is_cancellation(true);
   std::uint64_t part_id = entry->first;
-  for (const Replica* replica : entry->second.parts) {
+  for (Replica* replica : entry->second.parts) {
+    if (replica) --replica->registration_count;
     message.mutable_watch_request()->set_id(part_id++);
     if (replica && replica->channel && entry->first >= first_live_ids_[replica->name])
       replica->channel->send_message(message);

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "protocol/message_intervals.h"
 #include "protocol/topology_difference.h"
 
 namespace tillerkv {
@@ -18,8 +19,8 @@ NoticeBroadcaster::NoticeBroadcaster(EventLoop& loop, const ChannelServer& chann
     : channels_(channels),
       context_(context),
       describe_notice_(std::move(describe_notice)),
-      standby_timer_(loop.create_timer([this] { send_notice(/*is_for_all=*/false); })),
-      broadcast_timer_(loop.create_timer([this] { send_notice(/*is_for_all=*/true); })) {}
+      standby_timer_(loop.create_timer([this] { send_notice(NoticeKind::standby_change); })),
+      broadcast_timer_(loop.create_timer([this] { send_notice(NoticeKind::change); })) {}
 
 void NoticeBroadcaster::add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node) {
   Subscriber& subscriber = subscribers_[id] = {.is_node = is_node};
@@ -38,7 +39,8 @@ void NoticeBroadcaster::schedule_notice() {
 
 void NoticeBroadcaster::send_periodic_notice() {
   update_presence();
-  send_notice(/*is_for_all=*/true);
+  ++period_count_;
+  send_notice(NoticeKind::periodic);
 }
 
 // The leader adds every listed server to its cluster, so the list omits those that have joined another one, or none.
@@ -72,14 +74,32 @@ void NoticeBroadcaster::update_presence() {
   }
 }
 
-void NoticeBroadcaster::send_notice(bool is_for_all) {
+bool NoticeBroadcaster::is_notice_due(ChannelId id, const Subscriber& subscriber, NoticeKind kind,
+                                      const proto::LogNotice& notice, const proto::Topology* topology) const {
+  const std::string& address = subscriber.server.address();
+  if (subscriber.presence_generation == 0 || contains_name(notice.standbys(), address)) return true;
+  if (kind == NoticeKind::standby_change) return false;
+  const std::uint64_t period_count = compute_notice_interval(context_.get_size()) / kMinNoticeInterval;
+  if (period_count == 1 || !topology || address.empty() || address == notice.holder_address() ||
+      is_log_assigned(*topology, subscriber.server.name())) {
+    return true;
+  }
+  if (subscriber.notice_generation == notice_generation_) return false;
+  // A change of the lease would otherwise cost a packet for each table server, on the link whose delay has caused it.
+  return kind == NoticeKind::change ? subscriber.is_node : (id + period_count_) % period_count == 0;
+}
+
+void NoticeBroadcaster::send_notice(NoticeKind kind) {
   if (instance_id_ != context_.get_instance_id()) update_presence();
   proto::LogNotice notice;
   const TopologyPtr topology = describe_notice_(notice);
+  const std::string content =
+      fmt::format("{} {} {}", topology ? topology->index() : 0, presence_generation_, notice.SerializeAsString());
+  if (std::exchange(notice_content_, content) != content) ++notice_generation_;
   std::map<std::uint64_t, std::string> topology_bytes;  // By the index of the subscriber's topology.
   for (auto& [id, subscriber] : subscribers_) {
-    const bool is_new = subscriber.presence_generation == 0;
-    if (!is_for_all && !is_new && !contains_name(notice.standbys(), subscriber.server.address())) continue;
+    if (!is_notice_due(id, subscriber, kind, notice, topology.get())) continue;
+    subscriber.notice_generation = notice_generation_;
     proto::Message message;
     proto::LogNotice& copy = *message.mutable_log_notice() = notice;
     if (topology && (!subscriber.topology || subscriber.topology->index() != topology->index())) {

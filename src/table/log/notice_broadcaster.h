@@ -21,9 +21,11 @@ class NoticeBroadcaster {
 
   void add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node);
   void remove_subscriber(ChannelId id);
-  // Announces a change to the standbys in this loop iteration, and shortly afterwards to all subscribers.
+  // Announces a change to the standbys in this loop iteration, and shortly afterwards to the other subscribers. In a
+  // large cluster, the table servers without a log get it with their next periodic notice.
   void schedule_notice();
-  // Sends a notice to all subscribers. Only these update the presence list, which limits the cost of mass reconnects.
+  // Call once in each kMinNoticeInterval. Only these notices update the presence list, which limits the cost of mass
+  // reconnects.
   void send_periodic_notice();
   const proto::Presence& get_presence() const { return presence_; }
 
@@ -35,11 +37,15 @@ class NoticeBroadcaster {
     std::uint32_t max_cluster_version = 0;
     TopologyPtr topology;                   // The last that it was sent.
     std::uint64_t presence_generation = 0;  // 0 before the first notice.
+    std::uint64_t notice_generation = 0;
   };
 
+  enum class NoticeKind { standby_change, change, periodic };
+
   void update_presence();
-  // Without `is_for_all`, it goes only to the standbys and to new subscribers.
-  void send_notice(bool is_for_all);
+  void send_notice(NoticeKind kind);
+  bool is_notice_due(ChannelId id, const Subscriber& subscriber, NoticeKind kind, const proto::LogNotice& notice,
+                     const proto::Topology* topology) const;
 
   const ChannelServer& channels_;
   const ClusterContext& context_;
@@ -47,6 +53,10 @@ class NoticeBroadcaster {
   std::map<ChannelId, Subscriber> subscribers_;
   proto::Presence presence_;
   std::uint64_t presence_generation_ = 1;
+  // Counts the changes of the notices' content.
+  std::uint64_t notice_generation_ = 0;
+  std::string notice_content_;
+  std::uint64_t period_count_ = 0;
   bool is_presence_stale_ = false;
   std::uint64_t instance_id_ = 0;  // Of this process, at the last update_presence.
   std::unique_ptr<Timer> standby_timer_;

@@ -32,6 +32,7 @@ void BalanceDamper::add_sample(const ClusterView& view, Instant now) {
   LoadTotal total;
   std::map<std::string_view, LoadTotal> zone_totals;
   for (const proto::Server& server : view.topology->servers()) {
+    if (server.is_log_only()) continue;
     const std::uint64_t load = sum_load(view.get_server(server.name()));
     total.add_load(load);
     zone_totals[server.zone()].add_load(load);

@@ -45,8 +45,9 @@ struct ServerView {
   Instant connection_time;  // Of its first status.
   // Not 0: the connected process has this newest disk ID, and the topology binds another one.
   std::uint64_t unbound_disk_id = 0;
-  // The zone of the connected process.
+  // These two are the options of the connected process.
   std::string zone;
+  bool is_log_only = false;
   bool is_in_maintenance = false;
   // See BalanceDamper. The keys are ascending.
   bool is_load_transient = false;

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/message_intervals.h"
+
 namespace tillerkv {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr Duration kStallTimeout = 500ms;
 constexpr std::uint64_t kCreditPerLogByte = 4;
 // Without credit the nodes refuse all writes but deletions, which proceed within this lag.
 constexpr std::int64_t kMinLagBytes = std::int64_t{256} << 10;
+// The commit rate can grow by this factor from one status of a server to the next.
+constexpr double kRateMargin = 2;
 // The lag of a stalled replica, in multiples of max_lag_bytes. That is 2 GiB by default, half of the smallest log disk.
 constexpr std::int64_t kStalledLagFactor = 64;
 // Each change of Server.unapplied_log_bytes takes a topology record. It reaches its maximum in this many steps.
@@ -46,7 +50,8 @@ void CommitThrottle::record_progress(const std::string& name, std::uint64_t appl
   if (server.is_connected && applied_index == server.applied_index && applied_offset < committed_offset) {
     stall_start = server.stall_start.value_or(now);
   }
-  std::int64_t lag_bytes = max_lag_bytes_;
+  const std::int64_t unreported_bytes = estimate_unreported_bytes(server, applied_offset, now);
+  std::int64_t lag_bytes = max_lag_bytes_ + unreported_bytes;
   if (space_credit)
     lag_bytes =
         std::min(lag_bytes, std::max(kMinLagBytes, static_cast<std::int64_t>(*space_credit / kCreditPerLogByte)));
@@ -67,10 +72,28 @@ void CommitThrottle::record_progress(const std::string& name, std::uint64_t appl
             .applied_index = applied_index,
             .applied_offset = window_start,
             .limit_offset = advance_limit(server.limit_offset, lag_bytes),
-            .lag_limit_offset = advance_limit(server.lag_limit_offset, max_lag_bytes_),
+            .lag_limit_offset = advance_limit(server.lag_limit_offset, max_lag_bytes_ + unreported_bytes),
+            .unreported_bytes = unreported_bytes,
+            .report_time = now,
             .stall_start = stall_start,
             .is_stalled = stall_start && now - *stall_start >= kStallTimeout,
             .earlier_lag_bytes = applied_index < history_.get_first_index() ? server.earlier_lag_bytes : 0};
+}
+
+// The estimate follows the applied log, not the committed one, which would make the commit rate oscillate. It averages
+// over one interval, because requested statuses can arrive close together.
+std::int64_t CommitThrottle::estimate_unreported_bytes(const Progress& previous, std::int64_t applied_offset,
+                                                       Instant now) const {
+  if (!previous.is_connected || status_interval_ <= kMinStatusInterval) return 0;
+  const double elapsed_intervals = to_seconds(now - previous.report_time) / to_seconds(status_interval_);
+  const double applied_bytes = static_cast<double>(std::max<std::int64_t>(applied_offset - previous.applied_offset, 0));
+  return static_cast<std::int64_t>(kRateMargin * applied_bytes / std::max(elapsed_intervals, 1.0) +
+                                   std::max(1 - elapsed_intervals, 0.0) *
+                                       static_cast<double>(previous.unreported_bytes));
+}
+
+std::int64_t CommitThrottle::get_permitted_lag_bytes(const std::string& name) const {
+  return max_lag_bytes_ + servers_.at(name).unreported_bytes;
 }
 
 void CommitThrottle::remove_server(const std::string& name, bool is_copying) {

@@ -35,7 +35,12 @@ class CommitThrottle {
   void remove_server(const std::string& name, bool is_copying = false);
   // The space that the log members reserve for the log. Disconnected replicas permit at least this lag.
   void set_log_retention(std::int64_t bytes) { log_retention_bytes_ = bytes; }
+  // A server's last status is up to `interval` old. Above kMinStatusInterval, the server also permits the log that it
+  // will apply until its next one, as estimated from its last two.
+  void set_status_interval(Duration interval) { status_interval_ = interval; }
 
+  // Of the last status of a server with enough space.
+  std::int64_t get_permitted_lag_bytes(const std::string& name) const;
   // Returns the lowest limit of any shard.
   std::optional<Limit> compute_limit() const;
   // Returns the next values of Server.unapplied_log_bytes, by name. An absent value is 0.
@@ -48,7 +53,9 @@ class CommitThrottle {
     std::uint64_t applied_index = 0;
     std::int64_t applied_offset = 0;  // At least 0. It stays after a disconnection.
     std::int64_t limit_offset = 0;
-    std::int64_t lag_limit_offset = 0;   // Like limit_offset, without regard to the space credit.
+    std::int64_t lag_limit_offset = 0;  // Like limit_offset, without regard to the space credit.
+    std::int64_t unreported_bytes = 0;  // See set_status_interval.
+    Instant report_time{};
     std::optional<Instant> stall_start;  // Since then, applied_index has been below the commit index and unchanged.
     bool is_stalled = false;
     std::int64_t earlier_lag_bytes = 0;  // At the start of the lease. 0 once the server has applied those records.
@@ -59,11 +66,13 @@ class CommitThrottle {
   using Servers = std::map<std::string, Progress>;
   using ReplicaSet = std::vector<Servers::const_iterator>;
 
+  std::int64_t estimate_unreported_bytes(const Progress& previous, std::int64_t applied_offset, Instant now) const;
   std::int64_t get_max_disconnected_lag_bytes() const;
 
   const LogSizeHistory& history_;
   std::int64_t max_lag_bytes_;
   std::int64_t log_retention_bytes_ = 0;
+  Duration status_interval_{};
   Servers servers_;
   // The distinct replica sets, which are far fewer than the shards.
   std::vector<ReplicaSet> replica_sets_;

@@ -55,7 +55,7 @@ class ServerSelector {
     for (int index = 0; index < topology_.servers_size(); ++index) {
       const std::string& name = topology_.servers(index).name();
       const ServerView& server = view.get_server(name);
-      if (topology_.servers(index).is_draining()) continue;
+      if (!can_receive_shards(topology_.servers(index))) continue;
       ++server_count;
       all_domains.insert(domains_.get_domain(name));
       if (view.is_down(name) || server.is_in_maintenance) continue;
@@ -169,6 +169,7 @@ Result<void> check_free_space(const ClusterView& view, std::uint64_t row_bytes) 
   std::uint64_t free_bytes = 0;
   for (const proto::Server& server : view.topology->servers()) {
     const auto& status = view.get_server(server.name()).status;
+    if (server.is_log_only() && status && status->shards().empty()) continue;
     if (!status || status->free_disk_bytes() == 0) return {};
     free_bytes += status->free_disk_bytes();
   }
@@ -202,7 +203,7 @@ Result<void> place_part(const ClusterView& view, const proto::ImportJob& job, co
                         proto::Topology& next) {
   std::vector<std::string_view> sample = {request.part().begin()};
   for (ByteReader reader(request.sample_keys()); !reader.is_at_end();) sample.push_back(reader.read_string());
-  const std::uint64_t server_count = std::ranges::count(next.servers(), false, &proto::Server::is_draining);
+  const std::uint64_t server_count = std::ranges::count_if(next.servers(), can_receive_shards);
   const std::uint64_t job_shard_count =
       std::max<std::uint64_t>(server_count * view.options.shards_per_server / kShardReplicaCount, 1);
   // The later parts may have the same span as the first, which must therefore use every server.

@@ -101,6 +101,23 @@ class MemberSelector {
     return std::nullopt;
   }
 
+  // Replaces one member that holds rows by a log-only server.
+  std::optional<NameList> select_log_only_replacement() const {
+    if (std::ranges::none_of(view_.topology->servers(), &proto::Server::is_log_only)) return std::nullopt;
+    for (const std::string& name : members_) {
+      NameList members = list_other_names(members_, name);
+      if (find_server(*view_.topology, name)->is_log_only() || !add_best_candidate(members)) continue;
+      const proto::Server& candidate = *find_server(*view_.topology, *members.rbegin());
+      if (!candidate.is_log_only() || candidate.log_outage_ms() != 0 ||
+          count_excess_members(members) > count_excess_members(members_)) {
+        continue;
+      }
+      count_probe("log_member_replaced_by_log_only_server");
+      return members;
+    }
+    return std::nullopt;
+  }
+
  private:
   // Counts the `members` in the failure domain of server `name`.
   int count_in_domain(const NameList& members, const std::string& name) const {
@@ -122,13 +139,13 @@ class MemberSelector {
     return view_.is_draining(name) && std::ranges::none_of(view_.topology->servers(), can_keep_tolerance);
   }
 
-  // Adds an eligible server that is no log member: from the failure domain with the fewest `members`, and then with the
-  // fewest shards. Servers whose log has failed earlier come last in their domain, in a varying order, since any of
-  // them may have been repaired. Returns false if there is none.
+  // Adds an eligible server that is no log member: from the failure domain with the fewest `members`, then a log-only
+  // one, and then with the fewest shards. Servers whose log has failed earlier come last in their domain, in a varying
+  // order, since any of them may have been repaired. Returns false if there is none.
   bool add_best_candidate(NameList& members) const {
     const DomainList member_domains = domains_.list_domains(members);
     const std::string* best_name = nullptr;
-    std::tuple<int, bool, std::uint64_t> best_rank;
+    std::tuple<int, bool, bool, std::uint64_t> best_rank;
     for (const proto::Server& server : view_.topology->servers()) {
       const std::string& name = server.name();
       if (!view_.is_eligible(name) || contains_name(members_, name) || contains_name(members, name)) continue;
@@ -136,7 +153,8 @@ class MemberSelector {
       const bool has_failed = server.log_outage_ms() != 0;
       std::uint64_t order = status ? status->shards_size() : 0;
       if (has_failed) order = XXH3_64bits_withSeed(name.data(), name.size(), view_.topology->index());
-      const std::tuple rank(member_domains.count_servers(domains_.get_domain(name)), has_failed, order);
+      const std::tuple rank(member_domains.count_servers(domains_.get_domain(name)), has_failed, !server.is_log_only(),
+                            order);
       if (!best_name || rank < best_rank) {
         best_name = &name;
         best_rank = rank;
@@ -173,6 +191,7 @@ void start_automatic_change(const ClusterView& view, proto::Topology& next) {
   if (members) count_probe("log_resize_started");
   if (!members) members = selector.select_replacement();
   if (!members) members = selector.select_zone_repair();
+  if (!members) members = selector.select_log_only_replacement();
   if (members) start_change(*members, next);
 }
 
@@ -254,6 +273,12 @@ Result<void> plan_log_replacement(const ClusterView& view, const std::string& ol
   if (view.is_draining(new_name)) return make_error(ErrorCode::invalid_argument, "{} is draining", quote_key(new_name));
   if (view.is_down(new_name)) {
     return make_error(ErrorCode::unavailable, "table server {} is disconnected or failing", quote_key(new_name));
+  }
+  // The leader would undo it.
+  if (find_server(next, old_name)->is_log_only() && !find_server(next, new_name)->is_log_only() &&
+      view.is_eligible(old_name)) {
+    return make_error(ErrorCode::invalid_argument, "{} has --log-only and {} has not; drain {} instead",
+                      quote_key(old_name), quote_key(new_name), quote_key(old_name));
   }
   NameList members = list_other_names(next.log_members(), old_name);
   *members.Add() = new_name;

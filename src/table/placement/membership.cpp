@@ -40,15 +40,23 @@ Result<void> check_drain_is_safe(const ClusterView& view, const std::string& nam
   const int required_count = std::max(kShardReplicaCount, get_target_log_size(topology));
   int remaining_count = 0;
   int live_count = 0;
+  int row_server_count = 0;
   for (const proto::Server& server : topology.servers()) {
     if (server.name() == name || server.is_draining()) continue;
     ++remaining_count;
+    row_server_count += can_receive_shards(server);
     live_count += view.can_serve_reads(server.name());
   }
   if (remaining_count < required_count) {
     return make_error(ErrorCode::invalid_argument,
                       "draining {} would leave {} table servers, and {} are required; add a server first",
                       quote_key(name), remaining_count, required_count);
+  }
+  if (row_server_count < kShardReplicaCount && !find_server(topology, name)->is_log_only()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "draining {} would leave {} table servers without --log-only, and {} are required; add a server first",
+        quote_key(name), row_server_count, kShardReplicaCount);
   }
   if (!has_role(topology, name)) return {};
   RETURN_IF_ERROR(check_servers_known(view));
@@ -66,8 +74,8 @@ Result<void> check_drain_is_safe(const ClusterView& view, const std::string& nam
       return is_shard_assigned(shard, server_name) && !contains_name(shard.outgoing(), server_name);
     };
     const auto is_target = [&](const proto::Server& server) {
-      return !server.is_draining() && !view.is_down(server.name()) && !view.get_server(server.name()).is_disk_full &&
-             !keeps_shard(server.name());
+      return can_receive_shards(server) && !view.is_down(server.name()) &&
+             !view.get_server(server.name()).is_disk_full && !keeps_shard(server.name());
     };
     if (keeps_shard(name) && std::ranges::none_of(topology.servers(), is_target)) {
       return make_error(ErrorCode::unavailable,
@@ -173,6 +181,7 @@ void plan_node_list(const ClusterView& view, proto::Topology& next) {
 
 void plan_server_list(const ClusterView& view, proto::Topology& next) {
   plan_node_list(view, next);
+  const bool allows_log_only = get_cluster_version(next) >= kClusterVersion5;
   auto& servers = *next.mutable_servers();
   for (auto server = servers.begin(); server != servers.end();) {
     // The topology that ended the server's last role is committed before the server is removed.
@@ -197,6 +206,7 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
       if (state.address != server->address()) count_probe("server_address_changed");
       server->set_address(state.address);
       server->set_zone(state.zone);
+      server->set_is_log_only(allows_log_only && state.is_log_only);
     }
     ++server;
   }
@@ -207,7 +217,7 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
     }
     count_probe("server_added");
     LOG_INFO("adding table server {} at {}", server.name(), server.address());
-    *next.add_servers() = server;
+    (*next.add_servers() = server).set_is_log_only(allows_log_only && server.is_log_only());
   }
 }
 

@@ -56,10 +56,11 @@ MovePlan::MovePlan(const ClusterView& view, const FailureDomains& domains, std::
     servers_.push_back({.name = name,
                         .state = state,
                         .domain = domains.get_domain(name),
-                        .is_eligible = view.is_eligible(name),
+                        .is_eligible = view.is_eligible(name) && !server.is_log_only(),
                         .is_down = view.is_down(name),
                         .is_draining = server.is_draining(),
                         .is_leaving = server.is_draining() || view.is_dead(name),
+                        .is_log_only = server.is_log_only(),
                         .has_spare_disk = has_spare_disk(state)});
   }
   for (int index = 0; index < next.shards_size(); ++index) {

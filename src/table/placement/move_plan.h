@@ -32,6 +32,7 @@ class MovePlan {
     bool is_down = false;
     bool is_draining = false;
     bool is_leaving = false;
+    bool is_log_only = false;
     bool has_spare_disk = false;
     Weight weight;
     int inbound_copy_count = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
-#include "protocol/status_interval.h"
+#include "protocol/message_intervals.h"
 
 namespace tillerkv {
 namespace {
@@ -36,9 +36,10 @@ void ServerMonitor::request_status() {
   link_->send_message(message);
 }
 
-void ServerMonitor::expect_status(int server_count) {
+void ServerMonitor::expect_status() {
   // The next unrequested status could arrive after the detector's timeout.
-  if (status_ && !is_status_expected_ && compute_status_interval(server_count) > kMinStatusInterval) request_status();
+  const bool is_paced = compute_status_interval(identity_.context->get_size()) > kMinStatusInterval;
+  if (status_ && !is_status_expected_ && is_paced) request_status();
   is_status_expected_ = status_.has_value();
   detector_.record_request();
 }
@@ -149,6 +150,7 @@ ServerView ServerMonitor::create_view() const {
           .connection_time = connection_time_,
           .unbound_disk_id = unbound_disk_id,
           .zone = status_ ? link_->get_peer().zone() : "",
+          .is_log_only = status_ && link_->get_peer().is_log_only(),
           .is_in_maintenance = is_in_maintenance_};
 }
 

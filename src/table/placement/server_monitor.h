@@ -25,7 +25,7 @@ class ServerMonitor {
   // Asks the server to make its rows durable through `index`. Requires: get_status() is not null.
   void request_flush(std::uint64_t index);
   // Monitors the server until its next status, because commits may soon wait for that.
-  void expect_status(int server_count);
+  void expect_status();
   bool is_suspected() const { return detector_.is_suspected(); }
 
   const std::string& get_name() const { return name_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/message_intervals.h"
 #include "table/placement/log_trimming.h"
 #include "table/placement/shard_placement.h"
 #include "table/placement/topology_planner.h"
@@ -73,6 +74,7 @@ void ServerSupervisor::handle_snapshot(LogSnapshot snapshot) {
   const bool is_full = find_write_error().has_value();
   if (std::exchange(was_full_, is_full) || is_full) full_disk_version_ = get_progress().point.version;
   throttle_.set_log_retention(static_cast<std::int64_t>(log_.log_retention_bytes));
+  throttle_.set_status_interval(compute_status_interval(identity_.context->get_size()));
   adopt_topology();
   sample_progress();
   request_flushes();
@@ -208,7 +210,7 @@ void ServerSupervisor::update_throttle() {
   ServerMonitor& monitor = monitors_.at(limit->server_name);
   const proto::ShardStatus* const status = monitor.get_status();
   if (status && std::cmp_less(limit->offset - get_committed_offset(), options_.max_apply_lag_bytes / 2))
-    monitor.expect_status(topology_->servers_size());
+    monitor.expect_status();
   std::string reason = fmt::format("table server {} is more than {} bytes behind the log", limit->server_name,
                                    options_.max_apply_lag_bytes);
   if (!status) {
@@ -241,7 +243,7 @@ ClusterView ServerSupervisor::create_view() const {
     }
     if (!server.is_healthy) continue;
     const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
-    server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
+    server.is_healthy = get_committed_offset() - applied_offset <= throttle_.get_permitted_lag_bytes(name);
   }
   for (const auto& [name, bytes] : throttle_.compute_unapplied_bytes(get_committed_offset())) {
     if (const auto server = view.servers.find(name); server != view.servers.end())

@@ -58,7 +58,9 @@ class Balancer {
     const bool has_spare_server = std::ranges::count_if(plan.get_servers(), &Server::is_eligible) > kShardReplicaCount;
     for (const Server& server : plan.get_servers()) {
       // A server that lags is no target, but it is a source: it may lag because it holds too much.
-      if (server.is_leaving || !server.state.is_connected || (server.state.is_disk_full && !has_spare_server)) continue;
+      if (server.is_leaving || server.is_log_only || !server.state.is_connected ||
+          (server.state.is_disk_full && !has_spare_server))
+        continue;
       sources_.emplace(server.weight.get_sum(), &server);
       server_weight_.add_weight(server.weight);
       domain_weights_[server.domain].add_weight(server.weight);

@@ -26,7 +26,7 @@ struct Thresholds {
 Thresholds compute_thresholds(const ClusterView& view, std::span<const ShardUsage> usage) {
   const ManagementOptions& options = view.options;
   const auto server_count = std::ranges::count_if(view.topology->servers(), [&](const proto::Server& server) {
-    return !server.is_draining() && !view.is_dead(server.name());
+    return can_receive_shards(server) && !view.is_dead(server.name());
   });
   std::uint64_t total_bytes = 0;
   std::uint64_t total_load = 0;

@@ -36,7 +36,7 @@ class RepairPlanner {
  public:
   explicit RepairPlanner(MovePlan& plan) : plan_(plan), candidates_(plan.get_domains().get_names().size()) {
     for (const Server& server : plan.get_servers()) {
-      if (!server.is_leaving) candidates_[server.domain].push_back(&server);
+      if (!server.is_leaving && !server.is_log_only) candidates_[server.domain].push_back(&server);
     }
   }
 
@@ -72,6 +72,21 @@ class RepairPlanner {
     }
     if (source && replace_replica(index, source, /*allows_shared_domain=*/false, "zone diversity")) {
       count_probe("shard_move_for_zone");
+    }
+  }
+
+  // Moves the replicas off log-only servers, unless the shard would lose a failure domain.
+  void vacate_log_only_servers(int index) {
+    const proto::Shard& shard = plan_.get_shard(index);
+    for (const std::string& name : shard.replicas()) {
+      const Server& source = plan_.get_server(name);
+      if (!source.is_log_only || contains_name(shard.outgoing(), name) || !can_start_copy(index, &source)) continue;
+      const DomainList other_domains = list_other_domains(plan_, index, &source);
+      const Server* target = find_target(index, other_domains);
+      if (!target && other_domains.count_servers(source.domain) > 0) target = find_target(index, {});
+      if (!target) continue;
+      count_probe("shard_move_from_log_only_server");
+      plan_.start_move(index, &source, *target, "--log-only");
     }
   }
 
@@ -152,7 +167,7 @@ class RepairPlanner {
   }
 
   MovePlan& plan_;
-  std::vector<std::vector<const Server*>> candidates_;  // By domain: the servers that are neither dead nor draining.
+  std::vector<std::vector<const Server*>> candidates_;  // By domain: the live servers that can receive shards.
 };
 
 }  // namespace
@@ -193,6 +208,7 @@ void start_repairs(MovePlan& plan) {
   RepairPlanner planner(plan);
   for (const auto& [working_count, index] : order) planner.restore_replicas(index);
   for (const auto& [working_count, index] : order) planner.separate_replicas(index);
+  for (const auto& [working_count, index] : order) planner.vacate_log_only_servers(index);
 }
 
 }  // namespace tillerkv

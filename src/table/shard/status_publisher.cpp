@@ -1,7 +1,7 @@
 #include "table/shard/status_publisher.h"
 
 #include "protocol/log_record.h"
-#include "protocol/status_interval.h"
+#include "protocol/message_intervals.h"
 
 namespace tillerkv {
 namespace {
@@ -71,8 +71,7 @@ void StatusPublisher::send_statuses() {
   std::erase_if(subscribers_,
                 [](const auto& entry) { return entry.second.is_single && entry.second.expiry_time != Instant(); });
   if (subscribers_.empty()) return;
-  const TopologyPtr topology = state_.view.get_value()->layout.topology;
-  timer_->start(compute_status_interval(topology ? topology->servers_size() : 0));
+  timer_->start(compute_status_interval(context_->get_size()));
 }
 
 std::optional<proto::ShardStatus> StatusPublisher::create_status() const {

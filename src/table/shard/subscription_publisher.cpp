@@ -1,17 +1,15 @@
 #include "table/shard/subscription_publisher.h"
 
 #include "common/test_hooks.h"
+#include "protocol/message_intervals.h"
 
 namespace tillerkv {
 namespace {
 
 // About 25 s of the reference workload at 60,000 commits/s, and 3 s at 450,000.
 constexpr std::size_t kHistoryBytes = std::size_t{128} << 20;
-// Machines are limited by packets, so a node gets one message in this interval, unless it is large.
-constexpr Duration kSendInterval = 5ms;
+// Machines are limited by packets, so only a message of this size does not wait for compute_update_interval.
 constexpr std::size_t kLargeMessageBytes = std::size_t{1} << 20;
-// For a node without updates.
-constexpr Duration kPointInterval = 100ms;
 // Beyond this, each further write to a node ends its subscription.
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
 // Beyond this many in one iteration of the loop, each further match ends its subscription. An iteration should be
@@ -22,9 +20,11 @@ constexpr Duration kRemovalInterval = 500us;
 
 }  // namespace
 
-SubscriptionPublisher::SubscriptionPublisher(EventLoop& loop, const ChannelServer& server, const CommitPoint& point)
+SubscriptionPublisher::SubscriptionPublisher(EventLoop& loop, const ChannelServer& server,
+                                             const ClusterContext& context, const CommitPoint& point)
     : loop_(loop),
       server_(server),
+      context_(context),
       point_(point),
       history_(kHistoryBytes),
       checker_(loop, history_, std::bind_front(&SubscriptionPublisher::handle_check_result, this)),
@@ -210,19 +210,28 @@ proto::StreamUpdate& SubscriptionPublisher::get_update(Stream& stream) {
   stream.update->set_stream_id(stream.id);
   stream.node->updated_streams.push_back(&stream);
   if (!std::exchange(is_send_scheduled_, true)) {
-    send_timer_->start(std::max(Duration::zero(), send_time_ + kSendInterval - loop_.get_time()));
+    send_timer_->start(
+        std::max(Duration::zero(), send_time_ + compute_update_interval(updated_node_count_) - loop_.get_time()));
   }
   return *stream.update;
 }
 
 void SubscriptionPublisher::send_messages() {
   const Instant now = loop_.get_time();
-  if (std::exchange(is_send_scheduled_, false)) send_time_ = now;
+  if (std::exchange(is_send_scheduled_, false)) {
+    send_time_ = now;
+    updated_node_count_ = static_cast<int>(
+        std::ranges::count_if(nodes_, [](const auto& entry) { return !entry.second.updated_streams.empty(); }));
+  }
   has_large_message_ = false;
-  if (!nodes_.empty()) send_timer_->start(kPointInterval);
+  if (!nodes_.empty()) send_timer_->start(kMinPointInterval);
+  const Duration point_interval = compute_point_interval(context_.get_size());
   for (auto& [channel_id, node] : nodes_) {
     Channel* channel = server_.find_channel(channel_id);
-    if (!channel || (node.updated_streams.empty() && now - node.send_time < kPointInterval)) continue;
+    const bool is_repeated = node.sent_index == point_.index && point_interval > kMinPointInterval;
+    const bool is_point_due = now - node.send_time >= (is_repeated ? kMaxPointInterval : point_interval);
+    if (!channel || (node.updated_streams.empty() && !is_point_due)) continue;
+    node.sent_index = point_.index;
     node.queued_bytes = channel->get_queued_bytes();
     node.send_time = now;
     encode_point(point_, *node.message.mutable_subscription_reply()->mutable_point());

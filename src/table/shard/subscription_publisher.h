@@ -20,7 +20,8 @@ namespace tillerkv {
 class SubscriptionPublisher {
  public:
   // Whenever the loop is idle, every write through `point` has been passed to add_write, and no later one.
-  SubscriptionPublisher(EventLoop& loop, const ChannelServer& server, const CommitPoint& point);
+  SubscriptionPublisher(EventLoop& loop, const ChannelServer& server, const ClusterContext& context,
+                        const CommitPoint& point);
 
   bool has_streams() const { return !nodes_.empty(); }
   // Every write to `available` after `point` will be added, unless end_subscriptions is called for its keys first.
@@ -65,6 +66,7 @@ class SubscriptionPublisher {
     std::size_t write_bytes = 0;   // In `message`.
     std::size_t queued_bytes = 0;  // In the channel, before the last message.
     Instant send_time{};
+    std::uint64_t sent_index = 0;  // Of the last point.
   };
 
   void add_subscription(ChannelId channel_id, Stream& stream, const Subscription& subscription,
@@ -83,6 +85,7 @@ class SubscriptionPublisher {
 
   EventLoop& loop_;
   const ChannelServer& server_;
+  const ClusterContext& context_;
   const CommitPoint& point_;
   std::map<ChannelId, Node> nodes_;
   // By channel ID and stream ID: the version through which each new point updates that stream.
@@ -98,6 +101,7 @@ class SubscriptionPublisher {
   bool has_large_message_ = false;
   bool is_send_scheduled_ = false;  // For an update, not only for the point.
   Instant send_time_{};
+  int updated_node_count_ = 0;  // At send_time_.
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> removal_timer_;
   std::unique_ptr<Timer> iteration_timer_;  // Resets match_count_.

@@ -23,7 +23,8 @@ WatchNotifier::WatchNotifier(Host& host, EventLoop& loop, ShardState& state, con
       state_(state),
       server_(host, loop, Service::watch, identity, kIdleTimeout, Role::server,
               {.handle_message = std::bind_front(&WatchNotifier::handle_message, this),
-               .handle_close = std::bind_front(&WatchNotifier::handle_close, this)}) {}
+               .handle_close = std::bind_front(&WatchNotifier::handle_close, this)}),
+      subscriptions_(loop, server_, *identity.context, point_) {}
 
 void WatchNotifier::publish_records(std::span<const LogRecordPtr> records) {
   const std::lock_guard lock(mutex_);

@@ -80,7 +80,7 @@ class WatchNotifier {
   std::unique_ptr<Timer> report_timer_ = loop_.create_timer([this] { report_ended_watches(); });
   std::uint64_t registration_count_ = 0;
   WatchQuota quota_ = WatchQuota::create_for_server();
-  SubscriptionPublisher subscriptions_{loop_, server_, point_};
+  SubscriptionPublisher subscriptions_;
 
   std::mutex mutex_;  // Guards the next three.
   std::vector<Event> events_;

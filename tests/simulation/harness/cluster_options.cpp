@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/log_quorum.h"
+#include "protocol/topology.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -175,6 +176,10 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
   }
   if (random.draw_bool(0.3)) options.workload.deletion_percent = random.draw_logarithmic(2, 20);
   if (random.draw_bool(0.2)) options.workload.queue_percent = random.draw_logarithmic(2, 10);
+  if (random.draw_bool(0.2)) options.size_factor = static_cast<int>(random.draw_logarithmic(3, 100));
+  if (options.table_count > kShardReplicaCount && random.draw_bool(0.3)) {
+    options.log_only_count = static_cast<int>(random.draw_integer(1, options.table_count - kShardReplicaCount));
+  }
   return options;
 }
 

@@ -24,9 +24,11 @@ struct ClusterOptions {
   int table_count = 3;
   int log_member_count = 3;
   int spare_table_count = 0;
+  int log_only_count = 0;  // The first table servers have is_log_only.
   int node_count = 3;
   int zone_count = 0;  // Table server i and node i are in "zone-{i % zone_count}". 0: no server has a zone.
   ClusterVersion cluster_version = kClusterVersion5;
+  int size_factor = 1;  // See cluster_size_factor.
   TableOptions table;
   SimulatedNodeOptions node;
   MemoryRowStoreOptions rows;

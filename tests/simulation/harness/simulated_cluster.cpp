@@ -1,6 +1,7 @@
 #include "tests/simulation/harness/simulated_cluster.h"
 
 #include "common/logging.h"
+#include "protocol/message_intervals.h"
 #include "protocol/topology.h"
 #include "table/client/quorum_store.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kRestartDelay = 200ms;
 
 SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, ClusterOptions options)
     : network_(network), scheduler_(network.get_scheduler()), options_(std::move(options)) {
+  cluster_size_factor = options_.size_factor;
   const auto get_zone = [this](int index) {
     return options_.zone_count == 0 ? "" : fmt::format("zone-{}", index % options_.zone_count);
   };
@@ -21,6 +23,7 @@ SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, ClusterOptions opt
     Machine& table = tables_.emplace_back(scheduler_, fmt::format("table{}", index), /*is_table=*/true);
     table.disk.get_faults().sync_latency = options_.sync_latency;
     table.zone = get_zone(index);
+    table.is_log_only = index < options_.log_only_count;
     machines_.push_back(&table);
     if (index < options_.table_count) table_addresses.push_back(table.address);
   }
@@ -71,6 +74,7 @@ bool SimulatedCluster::open_table(Machine& table) {
   options.name = table.name;
   options.address = table.address;
   options.zone = table.zone;
+  options.is_log_only = table.is_log_only;
   options.table_addresses = table.table_addresses;
   options.log.storage.directory = "/data/log";
   options.log.marker_directory = kVolatileDirectory;
@@ -182,6 +186,7 @@ proto::Topology SimulatedCluster::get_initial_topology() const {
     servers[index].set_name(tables_[index].name);
     servers[index].set_address(tables_[index].address);
     servers[index].set_zone(tables_[index].zone);
+    servers[index].set_is_log_only(tables_[index].is_log_only && options_.cluster_version >= kClusterVersion5);
   }
   proto::Topology topology = create_initial_topology(servers, options_.log_member_count);
   topology.set_cluster_version(options_.cluster_version);

@@ -34,6 +34,7 @@ struct Machine {
   const std::string address;
   const bool is_table;
   std::string cluster_id{kClusterId};
+  bool is_log_only = false;
   std::string zone;  // The --zone of its next process.
   SimulatedFileSystem disk;
   MemoryRowState rows;

@@ -357,7 +357,7 @@ TEST_F(OwnerLeaseTest, RenewalThatLeaderNeverAnnouncedOutlivesIt) {
 }
 
 // Expected to fail: a node moves its watches only after a timeout of their stream.
-TEST_F(OwnerLeaseTest, ExpectedFailureLeaseEventIsPromptWhileTableServerIsPaused) {
+TEST_F(OwnerLeaseTest, LeaseEventIsPromptWhileTableServerIsPaused) {
   start_nodes();
   const Engine& reader = start_engine(get_follower());
   Duration max_delay{};
@@ -376,8 +376,7 @@ TEST_F(OwnerLeaseTest, ExpectedFailureLeaseEventIsPromptWhileTableServerIsPaused
     changes.close();
   }
 
-  EXPECT_LT(to_milliseconds(max_delay), 1500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_milliseconds(max_delay), 100), "max_delay");
+  EXPECT_LT(to_milliseconds(max_delay), 100);
 }
 
 TEST_F(OwnerLeaseTest, LeaseOutlivesLongTaskOnClientThread) {

@@ -37,7 +37,8 @@ class ModelCluster {
     bool is_recently_rebuilt = false;  // It lacks the full history as a replica.
     double size_factor = 1;            // Of its reports: rows that no compaction has removed yet.
     bool is_disk_full = false;         // It stays connected during its outage.
-    ShardMeasurements measurements;    // Of the last measure_peak_sizes.
+    bool is_log_only = false;
+    ShardMeasurements measurements;  // Of the last measure_peak_sizes.
   };
 
   // Each character of `zone_names` is the zone of one server.
@@ -78,6 +79,7 @@ class ModelCluster {
       proto::Server& present = view.present_servers.emplace_back();
       present.set_name(name);
       present.set_address(state.address);
+      present.set_is_log_only(state.is_log_only = server.is_log_only);
       if (zones.contains(name)) present.set_zone(state.zone = zones.at(name));
     }
     return view;

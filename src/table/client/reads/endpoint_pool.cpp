@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "protocol/message_intervals.h"
+
 namespace tillerkv {
 namespace {
 
@@ -132,6 +134,8 @@ void EndpointPool::send_probes(const CommitPoint& point, Instant now) {
   if (lowest_latency != Duration::max()) lowest_latency_ = lowest_latency;
   hedge_delay_ =
       std::max(options_.min_hedge_delay, std::min(kHedgeLatencyFactor * lowest_latency_, kMaxAdaptiveHedgeDelay));
+  // Every replica may have to wait this long for the version of a read.
+  hedge_delay_ += compute_follow_interval(directory_.get_identity().context->get_size());
   for (auto& [name, endpoint] : endpoints_) endpoint.send_probe(point, hedge_delay_, now);
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/test_hooks.h"
+#include "protocol/message_intervals.h"
 
 namespace tillerkv {
 namespace {
@@ -36,8 +37,11 @@ ShardEndpoint::ShardEndpoint(EventLoop& loop, const Identity& identity, const Ha
                                 return connection.link->take_transfer_progress();
                               }) > 0;
                      },
+                 .get_fixed_cost = [this] { return 2 * get_follow_interval(); },
                  .owes_reply = [this] { return in_flight_count_ > 0; }}),
       backoff_(kBackoff) {}
+
+Duration ShardEndpoint::get_follow_interval() const { return compute_follow_interval(identity_.context->get_size()); }
 
 void ShardEndpoint::handle_suspicion_change() {
   if (!is_suspected()) return;
@@ -63,6 +67,9 @@ void ShardEndpoint::set_address(const std::string& address) {
 void ShardEndpoint::add_connection() {
   ReadConnection& connection = connections_.emplace_back();
   Channel::Handlers handlers;
+  handlers.get_min_idle_timeout = [this] {
+    return is_suspected() ? Duration::zero() : compute_read_idle_timeout(identity_.context->get_size());
+  };
   handlers.handle_message = [this, &connection](proto::Message& message) -> Result<void> {
     if (message.has_ping()) {
       detector_.record_probe_reply(message.ping().id());
@@ -99,8 +106,8 @@ ShardEndpoint::ReadConnection& ShardEndpoint::select_connection(Instant now) {
   for (ReadConnection& connection : connections_) {
     if (!connection.link->is_open()) continue;
     const std::int64_t read_count = std::ssize(connection.send_times);
-    if (read_count == 0 || (read_count < kBusyReadCount && now - connection.progress_time < kBusyDuration))
-      return connection;
+    const bool is_progressing = now - connection.progress_time < kBusyDuration + get_follow_interval();
+    if (read_count == 0 || (read_count < kBusyReadCount && is_progressing)) return connection;
     if (read_count < std::ssize(least_loaded->send_times)) least_loaded = &connection;
   }
   if (connections_.size() < kMaxConnectionCount && connections_.back().link->is_open()) add_connection();

@@ -60,6 +60,8 @@ class ShardEndpoint {
     Instant progress_time;                                   // Of the last reply, or the first send after it.
   };
 
+  // A read may wait this long for its version at a working replica, so that wait causes no ping and no new connection.
+  Duration get_follow_interval() const;
   void add_connection();
   ReadConnection& select_connection(Instant now);
   void handle_reply(ReadConnection& connection, proto::ReadReply& reply);
