@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <deque>
 #include <fstream>
 #include <thread>
 
@@ -571,7 +572,10 @@ TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {
 
 class CompactionPlannerTest : public testing::Test {
  protected:
-  CompactionPlannerTest() {
+  CompactionPlannerTest() { clear_levels(); }
+
+  void clear_levels() {
+    levels_.clear();
     for (int level = 0; level < 32; ++level) levels_.emplace_back(level, 0, std::vector<rocksdb::SstFileMetaData>());
   }
 
@@ -627,6 +631,66 @@ TEST_F(CompactionPlannerTest, CompactsOverwritesWithoutOldestRun) {
   EXPECT_EQ(compaction.first_level, 26);
   EXPECT_EQ(compaction.output_level, 30);
   EXPECT_EQ(plan_step(levels_, compaction, limits).value_or(CompactionStep{}).boundary_keys.size(), 100'000 / 512);
+}
+
+// A store whose flushes overwrite the same rows, above cold rows that nothing overwrites.
+class OverwritePlannerTest : public CompactionPlannerTest {
+ protected:
+  static constexpr double kHotBytes = 20'000;
+  static constexpr double kFlushBytes = 1000;
+
+  struct Run {
+    int level = 0;
+    double cold_bytes = 0;
+    double hot_bytes = 0;
+  };
+
+  // Returns the bytes that compactions write for each flushed byte, in the second half of the flushes.
+  double measure_amplification(const std::vector<double>& cold_run_bytes) {
+    constexpr int kFlushCount = 2000;
+    for (const double bytes : cold_run_bytes) runs_.push_front({31 - static_cast<int>(runs_.size()), bytes});
+    double written_bytes = 0;
+    for (int count = 0; count < 2 * kFlushCount; ++count) {
+      if (count == kFlushCount) written_bytes = 0;
+      runs_.push_front({.hot_bytes = kFlushBytes});
+      while (const std::optional<Compaction> compaction = pick_next_compaction())
+        written_bytes += merge_runs(*compaction);
+    }
+    runs_.clear();
+    return written_bytes / (kFlushCount * kFlushBytes);
+  }
+
+ private:
+  std::optional<Compaction> pick_next_compaction() {
+    clear_levels();
+    for (const Run& run : runs_) add_run(run.level, static_cast<std::uint64_t>(run.cold_bytes + run.hot_bytes));
+    const CompactionLimits limits = compute_compaction_limits(levels_, kFlushBytes, /*spare_bytes=*/1'000'000'000);
+    return pick_compaction(levels_, {}, limits, /*is_full_compaction_due=*/false);
+  }
+
+  // Returns the size of the output.
+  double merge_runs(const Compaction& compaction) {
+    const auto begin =
+        compaction.level0_file_count > 0
+            ? runs_.begin() + std::ssize(levels_[0].files) - static_cast<int>(compaction.level0_file_count)
+            : std::ranges::lower_bound(runs_, compaction.first_level, {}, &Run::level);
+    const auto end = std::ranges::upper_bound(runs_, compaction.output_level, {}, &Run::level);
+    Run output{.level = compaction.output_level};
+    for (const Run& run : std::ranges::subrange(begin, end)) {
+      output.cold_bytes += run.cold_bytes;
+      output.hot_bytes += run.hot_bytes * (1 - output.hot_bytes / kHotBytes);
+    }
+    runs_.insert(runs_.erase(begin, end), output);
+    return output.cold_bytes + output.hot_bytes;
+  }
+
+  std::deque<Run> runs_;  // Newest first.
+};
+
+TEST_F(OverwritePlannerTest, ColdRunsOfDissimilarSizesDoNotMultiplyCompaction) {
+  for (std::vector<double> sizes = {2 * kHotBytes}; sizes.size() <= 10; sizes.insert(sizes.begin(), 2.3 * sizes[0])) {
+    EXPECT_LT(measure_amplification(sizes), 2.5) << sizes.size() << " cold runs";
+  }
 }
 
 TEST_F(CompactionPlannerTest, CompactsLevel0AboveActiveCompaction) {

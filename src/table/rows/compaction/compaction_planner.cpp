@@ -12,7 +12,7 @@ using File = rocksdb::SstFileMetaData;
 
 // From this many runs on, runs of similar size are compacted.
 constexpr std::size_t kCompactionRunCount = 8;
-// From this many on, the smallest adjacent runs are compacted whatever their sizes.
+// From this many on, the most similar adjacent runs are compacted whatever their sizes.
 constexpr std::size_t kForcedCompactionRunCount = 11;
 // Below this many, no compaction starts while one for space waits for its runs.
 constexpr std::size_t kMaxWaitingRunCount = 16;
@@ -75,19 +75,23 @@ class CompactionPicker {
     return std::nullopt;
   }
 
-  std::optional<Compaction> pick_smallest_runs() const {
+  // Picks the adjacent runs whose total size is the highest multiple of the largest one. Picking the smallest runs
+  // would rewrite a run of overwritten rows every few flushes, because that run does not grow.
+  std::optional<Compaction> pick_most_similar_runs() const {
     if (std::cmp_less(std::ranges::count(runs_, false, &Run::is_busy), kForcedCompactionRunCount)) return std::nullopt;
-    std::optional<Compaction> smallest_compaction;
-    std::uint64_t smallest_bytes = 0;
+    std::optional<Compaction> best_compaction;
+    double best_ratio = 0;
     for (std::size_t begin = 0; begin + kMinCompactionWidth <= runs_.size(); ++begin) {
-      const std::uint64_t bytes = sum_bytes(begin, begin + kMinCompactionWidth);
-      if (smallest_compaction && bytes >= smallest_bytes) continue;
+      const Run largest = std::ranges::max(std::span(runs_).subspan(begin, kMinCompactionWidth), {}, &Run::bytes);
+      const double ratio =
+          static_cast<double>(sum_bytes(begin, begin + kMinCompactionWidth)) / static_cast<double>(largest.bytes + 1);
+      if (ratio <= best_ratio) continue;
       if (const auto compaction = create_compaction(begin, begin + kMinCompactionWidth)) {
-        smallest_compaction = compaction;
-        smallest_bytes = bytes;
+        best_compaction = compaction;
+        best_ratio = ratio;
       }
     }
-    return smallest_compaction;
+    return best_compaction;
   }
 
   // Returns a compaction of the runs from `begin` to `end`, or one that must precede it, or nullopt if a run is busy.
@@ -277,7 +281,7 @@ std::optional<Compaction> pick_compaction(const Levels& levels, std::span<const 
     if (!is_last_level_busy && picker.get_run_count() < kMaxWaitingRunCount) return std::nullopt;
   }
   const auto compaction = picker.pick_similar_runs();
-  return compaction ? compaction : picker.pick_smallest_runs();
+  return compaction ? compaction : picker.pick_most_similar_runs();
 }
 
 Compaction pick_range_compaction(const Levels& levels, const CompactionLimits& limits, const KeyRange& range,
