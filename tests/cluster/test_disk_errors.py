@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import tillerkv
-from cluster_harness import MEBIBYTE, enable_fault, get_option, set_option
+from cluster_harness import MEBIBYTE, create_value, enable_fault, get_option, set_option
 from local_cluster import wait_until
 
 DISK_MEBIBYTES = 256
@@ -146,7 +146,7 @@ def test_partial_deletions_alternate_with_writes_on_full_row_disks(small_disks, 
     def write_if_accepted():
         key = next(next_keys)
         with contextlib.suppress(tillerkv.OutOfSpaceError):
-            cluster.database.run(lambda transaction: transaction.set(key, bytes(MEBIBYTE)))
+            cluster.database.run(lambda transaction: transaction.set(key, create_value(key, MEBIBYTE)))
             keys.append(key)
             return True
 
@@ -160,7 +160,7 @@ def test_partial_deletions_alternate_with_writes_on_full_row_disks(small_disks, 
 
     wait_until(write_if_accepted, "a commit")
     cluster.wait_until_healthy()
-    assert all(cluster.database.snapshot().get(key) == bytes(MEBIBYTE) for key in keys)
+    assert all(cluster.database.snapshot().get(key) == create_value(key, MEBIBYTE) for key in keys)
 
 
 def test_full_disks_refuse_commits_and_keep_serving_reads(small_disks, cluster):

@@ -21,10 +21,14 @@ def cluster(tmp_path):
     shutil.rmtree(tmp_path)
 
 
+def create_compressible_value(key):
+    return create_value(key, VALUE_BYTES) + b"-" * 10 * VALUE_BYTES
+
+
 def list_files_with_values(table, keys):
     values = [create_value(key, VALUE_BYTES) for key in keys]
-    # A block header of the log can divide a value, but not both of its ends.
-    fragments = [fragment for value in values for fragment in (value[:16], value[-16:])]
+    # A block header of the log can divide one fragment, and LZ4 may encode the outermost random bytes as a match.
+    fragments = [fragment for value in values for fragment in (value[8:24], value[-24:-8])]
     paths = []
     for directory, _, names in os.walk(table.data_dir):
         for name in names:
@@ -46,7 +50,7 @@ def test_purge_waits_for_stopped_server_and_removes_cleared_values(cluster):
 
     purged_keys = [b"player/1/item/%d" % index for index in range(4)] + [b"player/1/email", b"player/1/name"]
     kept_keys = [b"player/0/name", b"player/1/kept", b"player/2/name"]
-    run_transaction(lambda tx: [tx.set(key, create_value(key, VALUE_BYTES)) for key in purged_keys + kept_keys])
+    run_transaction(lambda tx: [tx.set(key, create_compressible_value(key)) for key in purged_keys + kept_keys])
     cluster.wait_for_flush(cluster.tables[0])
     wait_until(lambda: all(are_values_in_log_and_rows(table, purged_keys) for table in cluster.tables), "a flush")
 
@@ -62,7 +66,7 @@ def test_purge_waits_for_stopped_server_and_removes_cleared_values(cluster):
     assert result.returncode == 0, result.stdout + result.stderr
     for table in cluster.tables:
         assert list_files_with_values(table, purged_keys) == []
-    expected_values = [create_value(key, VALUE_BYTES) for key in kept_keys] + [None] * 5 + [b"deleted"]
+    expected_values = [create_compressible_value(key) for key in kept_keys] + [None] * 5 + [b"deleted"]
     assert run_transaction(lambda tx: tx.get_many(kept_keys + purged_keys)) == expected_values
 
     for table in cluster.tables:
@@ -90,7 +94,7 @@ def test_purge_keeps_open_snapshot_and_names_it(cluster):
 
 def test_purge_ends_snapshot_that_never_closes(cluster):
     key = b"player/1/email"
-    cluster.database.run(lambda tx: tx.set(key, create_value(key, VALUE_BYTES)), timeout=TIMEOUT)
+    cluster.database.run(lambda tx: tx.set(key, create_compressible_value(key)), timeout=TIMEOUT)
     with cluster.database.snapshot(timeout=TIMEOUT) as snapshot:
         cluster.database.run(lambda tx: tx.clear(key), timeout=TIMEOUT)
         command = ("purge", "--prefix", "player/1/", "--timeout", 30, "--end-snapshots")
@@ -114,7 +118,7 @@ def test_purge_completes_although_a_log_member_is_replaced(cluster):
     key, member = b"player/1/email", cluster.tables[0]
     spare = cluster.add_server(member, "spare")
     wait_until(lambda: cluster.get_table_status(spare), "the new server's registration")
-    cluster.database.run(lambda tx: tx.set(key, create_value(key, VALUE_BYTES)), timeout=TIMEOUT)
+    cluster.database.run(lambda tx: tx.set(key, create_compressible_value(key)), timeout=TIMEOUT)
     cluster.database.run(lambda tx: tx.clear(key), timeout=TIMEOUT)
     member.stop_process()
     command = cluster.build_command("purge", "--prefix", "player/1/", "--timeout", 240)

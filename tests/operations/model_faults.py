@@ -12,17 +12,28 @@ SMALL_BUFFERS = ("--table-arg=--write-buffer-mib=1", "--table-arg=--row-cache-mi
 ROW_FILES = "rows/newest/*.sst"
 LOG_FILES = "log/segment-*"
 UNAVAILABLE_EXIT_CODE = 4
+FRAGMENT_BYTES = 10
+MAX_FRAGMENT_COUNT = 4
+
+
+def list_value_fragments(value):
+    """Returns unique parts of a result of draw_value. LZ4, or a block header of the log, divides few of them."""
+    random_part = value.rstrip(b"-")
+    assert len(random_part) >= UNIQUE_VALUE_BYTES
+    offsets = range(0, len(random_part) - FRAGMENT_BYTES + 1, FRAGMENT_BYTES)
+    return [random_part[offset : offset + FRAGMENT_BYTES] for offset in offsets[:MAX_FRAGMENT_COUNT]]
 
 
 def damage_value(table, pattern, value):
-    """Inverts the first byte of `value` in each file that matches `pattern`. Returns the number of those files."""
-    assert len(value) >= UNIQUE_VALUE_BYTES
+    """Inverts one byte of `value` in each file that matches `pattern`. Returns the number of those files."""
+    fragments = list_value_fragments(value)
     file_count = 0
     for path in list_server_files(table, pattern):
         # A compaction can delete the file.
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-            if (offset := file.read().find(value)) >= 0:
-                os.pwrite(file.fileno(), bytes([value[0] ^ 0xFF]), offset)
+            content = file.read()
+            if (offset := max(map(content.find, fragments))) >= 0:
+                os.pwrite(file.fileno(), bytes([content[offset] ^ 0xFF]), offset)
                 os.fsync(file.fileno())
                 file_count += 1
     return file_count

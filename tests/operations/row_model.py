@@ -1,5 +1,6 @@
 """A seeded, sequential workload of commits, imports and prefix restores, and the rows that it expects."""
 
+import base64
 import concurrent.futures
 import contextlib
 import itertools
@@ -66,7 +67,9 @@ class RowModel:
         return next(sorted(rows.items()) for other, rows in self.iterate_states() if other == last_version)
 
     def draw_value(self, size):
-        return self.generator.randbytes(size // 2).hex().encode()
+        """Returns random characters. Up to half of a long value is a filler, so that its block is compressed."""
+        random_size = min(size, max(size // 2, 8 + UNIQUE_VALUE_BYTES))
+        return base64.b64encode(self.generator.randbytes(size))[:random_size].ljust(size, b"-")
 
     def draw_mutation(self, keys):
         operation = self.generator.choice(["set"] * 3 + ["clear"] * 3 + ["clear_range", *COMBINERS])

@@ -16,9 +16,7 @@ def commit_and_damage_record(model, table):
     ((_, _, value),) = model.commits[model.version]
     model.commit_random_mutations()
     restart_server(model, table)
-    # A block header of the log can divide the value, but not both of its ends.
-    fragments = (value[:32], value[-32:])
-    wait_until(lambda: any(damage_value(table, LOG_FILES, part) for part in fragments), "a segment with the record")
+    wait_until(lambda: damage_value(table, LOG_FILES, value), "a segment with the record")
 
 
 def convert_mutation(mutation):

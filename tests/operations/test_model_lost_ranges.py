@@ -9,7 +9,7 @@ from row_model import TIMEOUT, open_model, shuffle_steps
 from test_backup import require_success
 from test_zones import run_successfully
 
-VALUE_BYTES = 10_000
+VALUE_BYTES = 20_000
 
 
 def find_shard(shards, key):

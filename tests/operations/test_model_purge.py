@@ -7,7 +7,7 @@ import pathlib
 
 import tillerkv
 from local_cluster import wait_until
-from model_faults import ROW_FILES, SMALL_BUFFERS, damage_value, restart_server, scrub_cluster
+from model_faults import ROW_FILES, SMALL_BUFFERS, damage_value, list_value_fragments, restart_server, scrub_cluster
 from row_model import KEY_RANGE, TIMEOUT, compare_rows, open_model, shuffle_steps
 from test_backup import require_success
 from test_import import write_file
@@ -16,8 +16,8 @@ VALUE_BYTES = 100
 
 
 def list_files_with_values(cluster, values):
-    # Atomic operations change the first 8 bytes. A block header of the log can divide a value, but not both fragments.
-    fragments = [fragment for value in values for fragment in (value[8:40], value[-32:])]
+    # Atomic operations change the first 8 bytes.
+    fragments = [fragment for value in values for fragment in list_value_fragments(value[8:])]
     paths = []
     for table in cluster.tables:
         for directory, _, names in os.walk(table.data_dir):
@@ -92,7 +92,8 @@ def test_purges_remove_only_erased_values_under_damage_imports_and_restarts(star
             values = [value for _, value in rows]
             step(model, table, rows, prefix)
             model.flush_rows()
-            wait_until(lambda: list_files_with_values(cluster, values), "a file with the values")
+            for value in values:
+                wait_until(lambda: ".sst" in str(list_files_with_values(cluster, [value])), "a row file with the value")
             model.commit_mutations([("clear_range", *tillerkv.get_prefix_range(prefix)), ("set", rows[0][0], b"")])
             purges.append(executor.submit(purge_values, cluster, prefix, values))
             check_rows_without_pin(model)

@@ -14,7 +14,7 @@ using DeletedTableTest = ModelledStoreTest;
 
 TEST_F(DeletedTableTest, RemovesDamageOfTableThatIsDeletedMeanwhile) {
   reopen_store();
-  write_version(1, pack_mutations({{MutationType::set, "key", std::string(100'000, 'v')}}));
+  write_version(1, pack_mutations({{MutationType::set, "key", make_random_value(100'000)}}));
   require_success(store_->flush_writes());
   store_.reset();
   const std::string directory = options_.directory + "/newest";

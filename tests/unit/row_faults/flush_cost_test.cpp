@@ -28,7 +28,7 @@ TEST_F(ClearCostTest, FlushOfEmptyRangesReadsFollowingRowOnce) {
   options_.cache_bytes = std::size_t{1} << 20;
   reopen_store();
   write_version(1, pack_mutations({{MutationType::set, "a", "small"}}));
-  write_version(1, pack_mutations({{MutationType::set, "z", std::string(kValueBytes, 'v')}}));
+  write_version(1, pack_mutations({{MutationType::set, "z", make_random_value(kValueBytes)}}));
   require_success(store_->flush_writes());
   for (int index = 0; index < 200; ++index) {
     write_version(

@@ -17,7 +17,7 @@ class ModelledStoreTest : public RowStoreTest {
 
   static std::string make_key(Version index) { return fmt::format("key/{}", index % kKeyCount); }
   // The row cache does not hold values of this size, and each takes a block.
-  static std::string make_value(Version version) { return std::string(4200, 'v') + std::to_string(version); }
+  static std::string make_value(Version version) { return make_compressible_value(4200, version); }
 
   // Each version moves the rows of the previous one to other keys, and adds to a counter.
   static std::string make_mutations(Version version) {

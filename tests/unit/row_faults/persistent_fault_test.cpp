@@ -28,8 +28,8 @@ class PersistentFaultTest : public ModelledStoreTest {
   void write_large_rows(Version version, int row_count) {
     std::string mutations;
     for (int index = 0; index < row_count; ++index) {
-      append_mutation(mutations,
-                      {MutationType::set, fmt::format("large/{}", 100 + index), std::string(kLargeValueBytes, 'v')});
+      append_mutation(mutations, {MutationType::set, fmt::format("large/{}", 100 + index),
+                                  make_compressible_value(kLargeValueBytes, 0)});
     }
     write_version(version, mutations);
   }
@@ -203,7 +203,7 @@ TEST_F(PersistentFaultTest, ReturnsRowsBeforeDamage) {
   proto::ReadReply reply;
   ASSERT_TRUE(store_->read_rows(request, 1, reply));
   std::string expected_values;
-  append_optional_value(expected_values, std::string(kLargeValueBytes, 'v'));
+  append_optional_value(expected_values, make_compressible_value(kLargeValueBytes, 0));
   EXPECT_TRUE(reply.values() == expected_values);
   EXPECT_TRUE(reply.ranges(0).has_resume_key() && reply.ranges(0).resume_key().empty());
 }
@@ -221,7 +221,7 @@ TEST_F(PersistentFaultTest, ReverseScanReturnsRowsAboveDamagedStartOfRange) {
 TEST_F(PersistentFaultTest, ReportsDamageOfCachedRowsThatOldReadFinds) {
   std::string mutations;
   for (int index = 1000; index < 3000; ++index) {
-    append_mutation(mutations, {MutationType::set, fmt::format("large/{}", index), std::string(50, 'v')});
+    append_mutation(mutations, {MutationType::set, fmt::format("large/{}", index), make_compressible_value(50, index)});
   }
   write_version(1, mutations);
   flush_versions(2, 2);

@@ -19,7 +19,7 @@ class AgingTest : public RowStoreTest {
     std::string mutations = pack_mutations({{MutationType::set, "rank/5", "old"}});
     for (int index = 0; index < 100; ++index) {
       append_mutation(mutations, {MutationType::set, fmt::format("{}/{}", index % 2 == 0 ? 'a' : 'z', index),
-                                  std::string(1 << 20, 'x')});
+                                  make_random_value(1 << 20)});
     }
     write_version(++version_, mutations);
     require_success(store_->flush_writes());
@@ -83,7 +83,7 @@ TEST_F(AgingTest, CompactionAboveOldestRunDropsOnlyTombstonesThatHideNoRow) {
   constexpr int kRowCount = 20'000;
   const auto flush_padding = [&](int run_count) {
     for (int count = 0; count < run_count; ++count) {
-      write_version(++version_, pack_mutations({{MutationType::set, "padding", std::string(1 << 20, 'x')}}));
+      write_version(++version_, pack_mutations({{MutationType::set, "padding", make_random_value(1 << 20)}}));
       require_success(store_->flush_writes());
     }
   };

@@ -30,10 +30,12 @@ void overwrite_bytes(const fs::path& path, std::size_t offset, std::string_view 
   std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << bytes;
 }
 
-// Returns the compression type and the checksum that follow `block`.
+// Returns the compression type and the checksum that follow the compressed `block`.
 std::string compute_trailer(std::string_view block) {
-  std::string trailer(1, '\0');
-  append_fixed64(trailer, XXH3_64bits(block.data(), block.size()));
+  constexpr std::uint32_t kCompressionTypeFactor = 0x6b9083d9;
+  std::string trailer(1, rocksdb::kLZ4Compression);
+  append_fixed64(trailer,
+                 XXH3_64bits(block.data(), block.size()) ^ (rocksdb::kLZ4Compression * kCompressionTypeFactor));
   return trailer.substr(0, 1 + sizeof(std::uint32_t));
 }
 
@@ -64,7 +66,7 @@ class BlockRepairTest : public RowStoreTest, public testing::WithParamInterface<
     const bool is_deletion = random_() % 2 == 0;
     for (std::size_t count = 0; count < 700; ++count) {
       const std::string key = format_key(count < 600 ? first_index + count : random_() % kKeyCount);
-      model[key] = std::string(60, 'v') + std::to_string(models_.size());
+      model[key] = make_compressible_value(60, random_());
       if (count < 600 ? is_deletion : count % 2 == 0) model.erase(key);
     }
     return model;
@@ -88,17 +90,17 @@ class BlockRepairTest : public RowStoreTest, public testing::WithParamInterface<
 
   static Model create_unique_rows() {
     Model model;
-    for (int index = 0; index < kKeyCount; ++index) model[format_key(index)] = fmt::format("<{:060}>", index);
+    for (int index = 0; index < kKeyCount; ++index) model[format_key(index)] = make_compressible_value(60, index);
     return model;
   }
 
-  // Returns the name of the table that holds `text`, and the offset of that.
-  std::pair<std::string, std::size_t> find_text(std::string_view text) const {
+  // Returns the name of the table that holds `value`, and an offset in that value.
+  std::pair<std::string, std::size_t> find_value(std::string_view value) const {
     for (const RowFile& file : store_->list_files(kAllKeys)) {
-      const std::size_t offset = read_file(get_table_path(file.name)).find(text);
+      const std::size_t offset = read_file(get_table_path(file.name)).find(get_literal_part(value));
       if (offset != std::string::npos) return {file.name, offset};
     }
-    fail_check(__FILE__, __LINE__, "no table holds the text");
+    fail_check(__FILE__, __LINE__, "no table holds the value");
   }
 
   fs::path get_table_path(const std::string& name) const { return options_.directory + "/newest" + name; }
@@ -207,9 +209,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BlockRepairTest, testing::Range(0, 12));
 TEST_F(BlockRepairTest, EmptiedBlockOfTombstonesRevivesNoRow) {
   Model model = create_unique_rows();
   // Beside this row, the deletions are too small to start a compaction.
-  model["a"] = std::string(900'000, 'v');
+  model["a"] = make_random_value(900'000);
   flush_model(model);
   model.erase(model.lower_bound(format_key(10)), model.lower_bound(format_key(kKeyCount - 10)));
+  // It keeps the tombstones out of the tail, which a copy would restore.
+  model["y"] = make_random_value(20'000);
   flush_model(model);
   expect_rows(2, kAllKeys);
   const std::string name = std::ranges::min(store_->list_files(kAllKeys), {}, &RowFile::bytes).name;
@@ -226,7 +230,7 @@ TEST_P(IngestedBlockRepairTest, HistoryScanContinuesInNextFile) {
   const Model model = create_unique_rows();
   ingest_model(model, /*file_count=*/3);
   const std::string key = format_key(GetParam());
-  const auto [name, offset] = find_text(model.at(key));
+  const auto [name, offset] = find_value(model.at(key));
   overwrite_bytes(get_table_path(name), offset, "damage");
   ASSERT_TRUE(erase_damaged_ranges(name));
   flush_model(model);
@@ -241,7 +245,7 @@ INSTANTIATE_TEST_SUITE_P(Rows, IngestedBlockRepairTest, testing::Values(kKeyCoun
 TEST_F(BlockRepairTest, StagedFileThatSharesTableStaysDamaged) {
   const Model model = create_unique_rows();
   ingest_model(model, /*file_count=*/1);
-  const auto [name, offset] = find_text(model.at(format_key(500)));
+  const auto [name, offset] = find_value(model.at(format_key(500)));
   overwrite_bytes(get_table_path(name), offset, "damage");
   ASSERT_TRUE(erase_damaged_ranges(name));
   const Result<std::string> rows = store_->get_staged_files().open_file("0").value()->read_rows(std::size_t{1} << 20);
@@ -255,11 +259,13 @@ TEST_F(BlockRepairTest, BulkReadReturnsStoredRowInsteadOfCachedOne) {
   // A flushed buffer serves reads until the next flush starts.
   model["z"] = "later";
   flush_model(model);
-  const auto [name, offset] = find_text(model.at(key));
+  const auto [name, offset] = find_value(model.at(key));
   std::string content = read_file(get_table_path(name));
   std::size_t block_size = offset;
   while (!content.substr(block_size, 5).starts_with(compute_trailer({content.data(), block_size}))) ++block_size;
-  content[offset] = '!';
+  content[offset] ^= 1;
+  std::string changed_value = model.at(key);
+  changed_value[changed_value.find(get_literal_part(changed_value))] ^= 1;
   content.resize(block_size);
   overwrite_bytes(get_table_path(name), 0, content + compute_trailer(content));
   ASSERT_EQ(read_value(*store_, key, 2), model.at(key));
@@ -268,7 +274,7 @@ TEST_F(BlockRepairTest, BulkReadReturnsStoredRowInsteadOfCachedOne) {
   request.add_ranges()->set_end(format_key(1));
   proto::ReadReply reply;
   require_success(store_->read_bulk_rows(request, 2, reply));
-  EXPECT_TRUE(reply.ranges(0).rows().contains("!000"));
+  EXPECT_TRUE(reply.ranges(0).rows().contains(changed_value));
 }
 
 }  // namespace

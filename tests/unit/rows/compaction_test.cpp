@@ -11,6 +11,7 @@
 #include "row_database_fixture.h"
 #include "table/rows/compaction/compaction_planner.h"
 #include "table/rows/compaction/compactor.h"
+#include "table/rows/rocksdb/table_sizes.h"
 
 namespace tillerkv {
 namespace {
@@ -30,7 +31,7 @@ class CompactionTest : public RowStoreTest {
     const int count = kRowCount / stride;
     for (int index = 0; index < count; ++index) {
       const std::string key = make_row_key(index * 1009 % count * stride);
-      write_version(++version_, pack_mutations({{MutationType::set, key, std::string(kValueBytes, filler)}}));
+      write_version(++version_, pack_mutations({{MutationType::set, key, make_random_value(kValueBytes, filler)}}));
     }
     flush_and_expire_history();
   }
@@ -98,7 +99,7 @@ class SmallDiskTest : public CompactionTest {
   // Writes every kPartCount-th row, once the disk has room for them.
   void write_part(int part, char filler) {
     ASSERT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes / 8; }));
-    const std::string value(kValueBytes, filler);
+    const std::string value = make_random_value(kValueBytes, filler);
     for (int index = part; index < kRowCount; index += kPartCount) {
       write_version(++version_, pack_mutations({{MutationType::set, make_row_key(index), value}}));
     }
@@ -174,7 +175,7 @@ TEST_F(OverwrittenDiskTest, FlushesResumeWhenHistoryHasExpired) {
   constexpr int kLiveRowCount = 4 * kRowCount;
   for (int index = 0; index < 2 * kLiveRowCount; ++index) {
     const std::string key = make_row_key(index * 1009 % kLiveRowCount);
-    write_version(++version_, pack_mutations({{MutationType::set, key, std::string(kValueBytes, 'v')}}));
+    write_version(++version_, pack_mutations({{MutationType::set, key, make_random_value(kValueBytes)}}));
     if (index % 500 != 0 || store_->flush_writes()) continue;
     require_success(store_->raise_gc_watermark(version_));
     ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); })) << index;
@@ -189,7 +190,7 @@ TEST_F(OverwrittenDiskTest, ResumesOverwritesWithoutDelay) {
   fill_disk(/*free_bytes=*/estimate_total_size() + (512 << 10));
   const auto start_time = std::chrono::steady_clock::now();
   write_rows(/*stride=*/3, 'b');
-  write_version(++version_, pack_mutations({{MutationType::set, make_row_key(0), std::string(1 << 20, 'c')}}));
+  write_version(++version_, pack_mutations({{MutationType::set, make_row_key(0), make_random_value(1 << 20, 'c')}}));
   ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
   const auto flush_delay = std::chrono::steady_clock::now() - start_time;
   EXPECT_LT(flush_delay, 10s);
@@ -200,7 +201,7 @@ TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
     for (int part = 0; part < kPartCount; ++part) ASSERT_NO_FATAL_FAILURE(write_part(part, filler));
   }
   const Rows rows = scan_range(*store_, {"", "z"}, version_).rows;
-  EXPECT_EQ(std::ranges::count(rows, std::string(kValueBytes, 'b'), &Rows::value_type::second), kRowCount);
+  EXPECT_EQ(std::ranges::count(rows, make_random_value(kValueBytes, 'b'), &Rows::value_type::second), kRowCount);
 
   // The number of overwritten values that remain depends on timing, and a disk with ample space may keep them.
   ASSERT_TRUE(wait_until([&] { return store_->purge_rows({"", "z"}, version_).has_value(); }));
@@ -220,7 +221,7 @@ TEST_F(SmallDiskTest, FreesAllRowsBesideOverwrittenValues) {
 
 TEST_F(SmallDiskTest, DeletesExpiredHistoryAfterDiskIsFull) {
   // With a GC watermark of 0, every version stays in the history.
-  const std::string mutations = pack_mutations({{MutationType::set, "key", std::string(kValueBytes * 8, 'v')}});
+  const std::string mutations = pack_mutations({{MutationType::set, "key", make_random_value(kValueBytes * 8)}});
   Result<void> result;
   while (result) {
     for (int count = 0; count < 25; ++count) write_version(++version_, mutations);
@@ -237,16 +238,45 @@ TEST_F(SmallDiskTest, DeletionFreesDiskThatIsSmallerThanWriteBuffer) {
   for (int index = 0; !store_->get_statistics().is_out_of_space; ++index) {
     ASSERT_LT(index, 3 * kRowCount) << "the unflushed rows exceed the size of the disk";
     write_version(++version_,
-                  pack_mutations({{MutationType::set, make_row_key(index), std::string(kValueBytes, 'v')}}));
+                  pack_mutations({{MutationType::set, make_row_key(index), make_random_value(kValueBytes)}}));
   }
   expect_deletion_frees_space(kRowsBytes);
+}
+
+TEST_F(SmallDiskTest, HoldsCompressibleRowsBeyondDiskSizeAndFreesThem) {
+  int row_count = 0;
+  for (; !store_->get_statistics().is_out_of_space; ++row_count) {
+    const std::string value = make_random_value(kValueBytes / 4) + std::string(kValueBytes * 3 / 4, 'v');
+    write_version(++version_, pack_mutations({{MutationType::set, make_row_key(row_count), value}}));
+    if (row_count % 100 == 0 && store_->flush_writes()) require_success(store_->raise_gc_watermark(version_));
+  }
+  EXPECT_GT(row_count * kValueBytes, disk_bytes_);
+  require_success(store_->raise_gc_watermark(version_));
+  expect_deletion_frees_space(kRowsBytes);
+}
+
+// The deleted bytes decide when a full compaction is due, by comparison with the sizes of the files.
+TEST_F(RowDatabaseTest, CountsDeletedRowsInFileBytes) {
+  open_row_database();
+  for (int index = 0; index < kRowCount; ++index) {
+    set_row(make_row_key(index), make_random_value(100, index) + std::string(900, 'v'));
+  }
+  flush_buffer();
+  const double tenth_bytes = static_cast<double>(database_->estimate_size("", "z")) / 10;
+  for (int index = 0; index < kRowCount / 10; ++index) clear_row(make_row_key(index));
+  flush_buffer();
+  EXPECT_NEAR(database_->get_compactor().get_deleted_bytes(), tenth_bytes, tenth_bytes / 4);
+  clear_range({make_row_key(kRowCount * 9 / 10), "z"});
+  flush_buffer();
+  EXPECT_NEAR(database_->get_compactor().get_deleted_bytes(), 2 * tenth_bytes, tenth_bytes / 2);
+  EXPECT_NEAR(estimate_content_sizes(database_->get_tables()).value().row_bytes, kRowCount * 1000, kRowCount * 150);
 }
 
 TEST_F(SmallDiskTest, DeletionFreesDiskThatAnotherFileHasFilled) {
   options_.write_buffer_bytes = std::size_t{64} << 20;
   reopen_store();
   write_rows(/*stride=*/32, 'a');
-  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
+  write_version(++version_, pack_mutations({{MutationType::set, "key", make_random_value(std::size_t{1} << 20)}}));
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
   for (std::ofstream filler(options_.directory + "/../filler"); filler;) filler << std::string(kValueBytes, 'f');
   expect_deletion_frees_space(kRowsBytes / 16);
@@ -260,7 +290,7 @@ TEST_F(SmallDiskTest, BurstDetectsDiskThatAnotherFileHasJustFilled) {
   for (std::ofstream filler(options_.directory + "/../filler"); filler;) filler << std::string(kValueBytes, 'f');
   for (int index = 0; index < kRowCount / 8; ++index) {
     write_version(++version_,
-                  pack_mutations({{MutationType::set, make_row_key(index), std::string(kValueBytes, 'v')}}));
+                  pack_mutations({{MutationType::set, make_row_key(index), make_random_value(kValueBytes)}}));
   }
   EXPECT_TRUE(wait_until([&] { return store_->get_space_error().has_value(); }));
 }
@@ -278,7 +308,7 @@ TEST_F(SmallDiskTest, ClearOfMostRowsFreesFileLargerThanFreeSpace) {
   const Rows rows = scan_range(*store_, {"", "z"}, version_).rows;
   ASSERT_EQ(rows.size(), kRowCount / 4);
   EXPECT_EQ(rows.begin()->first, make_row_key(kRowCount * 3 / 4));
-  EXPECT_EQ(std::ranges::count(rows, std::string(kValueBytes, 'a'), &Rows::value_type::second), kRowCount / 4);
+  EXPECT_EQ(std::ranges::count(rows, make_random_value(kValueBytes, 'a'), &Rows::value_type::second), kRowCount / 4);
 }
 
 TEST_F(SmallDiskTest, ClearOfLessThanHalfOfRowsFreesFileLargerThanFreeSpace) {
@@ -305,7 +335,7 @@ TEST_F(SmallDiskTest, CompactsFlushedDeletionWhileLaterFlushFails) {
   fill_disk(/*free_bytes=*/256 << 10);
   reopen_store();
   require_success(store_->raise_gc_watermark(version_));
-  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
+  write_version(++version_, pack_mutations({{MutationType::set, "key", make_random_value(std::size_t{1} << 20)}}));
   ASSERT_FALSE(store_->flush_writes());
   // The compaction fits, and the test write that precedes the next flush does not.
   fill_disk(/*free_bytes=*/3 << 20);
@@ -337,20 +367,20 @@ TEST_F(SmallDiskTest, ReserveThatDoesNotFitTakesHalfOfFreeSpace) {
 
 TEST_F(SmallDiskTest, FlushesDeletionWithReserveSmallerThanTestWrite) {
   write_rows(/*stride=*/32, 'a');
-  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
+  write_version(++version_, pack_mutations({{MutationType::set, "key", make_random_value(std::size_t{1} << 20)}}));
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
   fill_disk(/*free_bytes=*/0);
   expect_deletion_frees_space(/*min_free_bytes=*/0);
 }
 
 TEST_F(SmallDiskTest, RestartKeepsReserveForUnflushedWrites) {
-  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{2} << 20, 'v')}}));
+  write_version(++version_, pack_mutations({{MutationType::set, "key", make_random_value(std::size_t{2} << 20)}}));
   const auto has_reserve = [&] { return std::filesystem::exists(options_.directory + "/reserve/3"); };
   ASSERT_TRUE(wait_until(has_reserve));
   store_.reset();
   fill_disk(/*free_bytes=*/256 << 10);
   reopen_store();
-  write_version(version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 19, 'v')}}));
+  write_version(version_, pack_mutations({{MutationType::set, "key", make_random_value(std::size_t{1} << 19)}}));
   EXPECT_FALSE(store_->flush_writes());
   EXPECT_TRUE(has_reserve());
 }
@@ -391,7 +421,7 @@ TEST_F(SmallDiskTest, SmallWritesShareOneFlush) {
 TEST_F(RowDatabaseTest, FreesClearedRowsThatCompactionKeptForOpenRead) {
   options_.write_buffer_bytes = std::size_t{1} << 20;
   open_row_database();
-  for (int index = 0; index < 400; ++index) set_row(make_row_key(index), std::string(kValueBytes, 'v'));
+  for (int index = 0; index < 400; ++index) set_row(make_row_key(index), make_random_value(kValueBytes));
   flush_buffer();
   const std::vector<std::string> keys = {make_row_key(0), make_row_key(399)};
   {
@@ -479,10 +509,10 @@ TEST_F(SmallDiskTest, ExpectedFailureClearOfFewRowsShrinksFileLargerThanFreeSpac
 }
 
 TEST_F(SmallDiskTest, FlushesDeletionOfExpiredWritesBeyondReserve) {
-  const std::string value(std::size_t{1} << 20, 'v');
+  const std::string value = make_random_value(std::size_t{1} << 20);
   write_rows(/*stride=*/32, 'a');
   // The reserve of 6 MiB holds the two sealed buffers, but not the active one.
-  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(3 * value.size(), 'v')}}));
+  write_version(++version_, pack_mutations({{MutationType::set, "key", make_random_value(3 * value.size())}}));
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/5"); }));
   fill_disk(/*free_bytes=*/0);
   for (int index = 0; index < 16; ++index) {
@@ -499,7 +529,7 @@ TEST_F(SmallDiskTest, FlushesDeletionOfExpiredWritesBeyondReserve) {
 
 // Known issue: the writes before a deletion are flushed first, and the reserve of a full disk cannot grow with them.
 TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterWritesThatExceedReserve) {
-  const std::string value(std::size_t{1} << 20, 'v');
+  const std::string value = make_random_value(std::size_t{1} << 20);
   write_rows(/*stride=*/32, 'a');
   write_version(++version_, pack_mutations({{MutationType::set, "key", value}}));
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
@@ -520,7 +550,7 @@ TEST_F(SmallDiskTest, FlushesDeletionAfterPartialDeletionOnFullDisk) {
   fill_disk(/*free_bytes=*/256 << 10);
   reopen_store();
   // The compaction of this deletion does not fit.
-  write_version(++version_, pack_mutations({{MutationType::set, "new", std::string(3500 << 10, 'v')},
+  write_version(++version_, pack_mutations({{MutationType::set, "new", make_random_value(3500 << 10)},
                                             {MutationType::clear_range, "", make_row_key(kRowCount / 10)}}));
   EXPECT_FALSE(store_->flush_writes());
   std::this_thread::sleep_for(std::chrono::seconds(3));
@@ -537,7 +567,7 @@ TEST_F(OverwrittenDiskTest, FlushesAllWritesWithinCredit) {
   for (int round = 0; round < 4; ++round) {
     while (store_->get_space_credit() > 0) {
       write_version(++version_,
-                    pack_mutations({{MutationType::set, make_row_key(end_index++), std::string(kValueBytes, 'v')}}));
+                    pack_mutations({{MutationType::set, make_row_key(end_index++), make_random_value(kValueBytes)}}));
       require_success(store_->raise_gc_watermark(version_));
     }
     require_success(store_->raise_gc_watermark(version_));
@@ -551,7 +581,7 @@ TEST_F(OverwrittenDiskTest, FlushesAllWritesWithinCredit) {
 }
 
 TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {
-  const std::string mutations = pack_mutations({{MutationType::set, "key", std::string(kValueBytes * 8, 'v')}});
+  const std::string mutations = pack_mutations({{MutationType::set, "key", make_random_value(kValueBytes * 8)}});
   write_version(++version_, mutations);
   const Version pinned_version = version_;
   // The history of the pin then takes about two thirds of the disk.

@@ -1,11 +1,13 @@
 // Replicas whose damaged blocks span the same keys can together scan every row that one of them holds.
 #include <gtest/gtest-spi.h>
 #include <rocksdb/env.h>
+#include <rocksdb/sst_file_reader.h>
 
 #include <fstream>
 #include <map>
 #include <random>
 
+#include "table/rows/rocksdb/key_parity.h"
 #include "table/rows/rocksdb/rocks_errors.h"
 #include "tests/unit/rows/row_store_fixture.h"
 #include "tillerkv/limits.h"
@@ -22,7 +24,7 @@ constexpr int kReplicaCount = 3;
 class DamageScannerTest : public RowStoreTest, public testing::WithParamInterface<int> {
  protected:
   static std::string format_key(int index) { return fmt::format("player/{:05}", index); }
-  static std::string format_value(int index) { return fmt::format("row-{:05}-{:80}", index, ""); }
+  static std::string format_value(int index) { return make_compressible_value(90, index); }
 
   void write_mutation(MutationType type, const std::string& key, const std::string& operand = "") {
     write_version(++version_, pack_mutations({{type, key, operand}}));
@@ -61,7 +63,7 @@ class DamageScannerTest : public RowStoreTest, public testing::WithParamInterfac
       if (entry.path().extension() != ".sst") continue;
       std::string content;
       require_success(convert_status(rocksdb::ReadFileToString(rocksdb::Env::Default(), entry.path(), &content)));
-      const std::size_t offset = content.find(format_value(index));
+      const std::size_t offset = content.find(get_literal_part(format_value(index)));
       if (offset == std::string::npos) continue;
       std::fstream(entry.path()).seekp(static_cast<std::streamoff>(offset)) << std::string(byte_count, 'x');
       return;
@@ -188,6 +190,23 @@ TEST_F(DamageScannerTest, ScansUpToDamagedRowAmongLongestKeys) {
   EXPECT_TRUE(reply.ranges(0).resume_key() == expected_rows_.lower_bound(format_key(20))->first);
 }
 
+TEST_F(DamageScannerTest, RecoversKeysOfSectorThatSpansManyCompressedBlocks) {
+  reopen_store();
+  for (int index = 0; index < 20'000; ++index)
+    write_mutation(MutationType::set, format_key(index), std::string(200, 'v'));
+  require_success(store_->flush_writes());
+  const std::string path = options_.directory + "/newest" + store_->list_files({"", "z"}).at(0).name;
+  store_.reset();
+  std::fstream(path).seekp(8 * 4096) << std::string(4096, 'x');
+  rocksdb::SstFileReader reader(make_rows_options(options_.cache_bytes, options_.write_buffer_bytes));
+  require_success(convert_status(reader.Open(path)));
+  const RocksLayer rows([&](rocksdb::ReadOptions& options) { return reader.NewIterator(options); });
+  const Result<RecoveredKeys> recovered = recover_table_keys(rows, *reader.GetTableProperties());
+  ASSERT_TRUE(recovered) << recovered.error().message;
+  EXPECT_EQ(std::ssize(recovered->keys), std::distance(expected_rows_.lower_bound(recovered->range.begin),
+                                                       expected_rows_.lower_bound(recovered->range.end)));
+}
+
 // Known issue: the history has no point reads, so only the newest flushed state is scanned across a damaged block.
 TEST_F(DamageScannerTest, ExpectedFailureScansOldVersionAcrossOverlappingDamage) {
   for (int index = 0; index < kReplicaCount; ++index) {
@@ -201,7 +220,7 @@ TEST_F(DamageScannerTest, ExpectedFailureScansOldVersionAcrossOverlappingDamage)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
 }
 
-// Known issue: the parity of a table covers only about three consecutive blocks.
+// Known issue: the parity of a table covers only the blocks of about one sector.
 TEST_F(DamageScannerTest, ExpectedFailureScansRowsBetweenDamagedBlocksBeyondKeyParity) {
   for (int index = 0; index < kReplicaCount; ++index) {
     write_replica(index, /*seed=*/0);

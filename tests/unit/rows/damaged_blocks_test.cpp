@@ -1,10 +1,12 @@
 // One flipped bit anywhere in a table costs only the rows of its block.
 #include <gtest/gtest-spi.h>
 #include <rocksdb/sst_file_reader.h>
+#include <rocksdb/sst_file_writer.h>
 
 #include <fstream>
 #include <random>
 
+#include "table/rows/rocksdb/rocks_support.h"
 #include "tests/unit/rows/row_store_fixture.h"
 
 namespace tillerkv {
@@ -19,22 +21,33 @@ const KeyRange kAllKeys{"", std::string(kKeySpaceEnd)};
 
 class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterface<int> {
  protected:
+  // As release 0.4.0 wrote it, and as a compaction above older rows does.
+  void write_staged_file_with_filter() const {
+    fs::create_directory(options_.directory + "/staged");
+    rocksdb::SstFileWriter writer({}, make_rows_options(options_.cache_bytes, options_.write_buffer_bytes));
+    require_success(convert_status(writer.Open(options_.directory + "/staged/rows.staged")));
+    std::string row;
+    for (int index = 0; index < kRowCount; ++index) {
+      encode_row({0, make_compressible_value(100, index)}, row);
+      require_success(convert_status(writer.Put(fmt::format("key/{:06}", index), row)));
+    }
+    require_success(convert_status(writer.Finish()));
+  }
+
   // Each flush has an interleaved part of the keys. With enough flushes, they are compacted. Without any, the rows
   // are ingested, and their table has no copy of its tail.
   void write_tables(int flush_count) {
     reopen_store();
     if (flush_count == 0) {
-      std::string rows;
-      for (int index = 0; index < kRowCount; ++index)
-        append_row(rows, fmt::format("key/{:06}", index), std::string(100, 'v'));
-      require_success(store_->get_staged_files().write_file("rows", rows));
+      write_staged_file_with_filter();
       require_success(store_->ingest_files({++version_, {{"key/", "key0"}}, {"rows"}}, {}, ""));
       require_success(store_->flush_writes());
     }
     for (int flush = 0; flush < flush_count; ++flush) {
       std::string mutations;
       for (int index = flush; index < kRowCount; index += flush_count) {
-        append_mutation(mutations, {MutationType::set, fmt::format("key/{:06}", index), std::string(100, 'v')});
+        append_mutation(mutations,
+                        {MutationType::set, fmt::format("key/{:06}", index), make_compressible_value(100, index)});
       }
       write_version(++version_, mutations);
       require_success(store_->flush_writes());
@@ -51,7 +64,7 @@ class DamagedBlocksTest : public RowStoreTest, public testing::WithParamInterfac
     reopen_store();
     std::string rows;
     for (int index = 0; index < kRowCount; ++index)
-      append_row(rows, fmt::format("key/{:06}", index), std::string(100, 'v'));
+      append_row(rows, fmt::format("key/{:06}", index), make_compressible_value(100, index));
     require_success(store_->get_staged_files().write_file("rows", rows));
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(options_.directory)) {
       if (entry.path().extension() != ".staged") continue;
@@ -195,7 +208,7 @@ TEST_F(DamagedBlocksTest, ConfinesDamageThatAtomicMutationFindsInIngestedFileBef
   ASSERT_TRUE(damage) << damage.error().message;
   EXPECT_EQ(damage->ranges.size(), 1);
   reopen_store();
-  EXPECT_EQ(read_value(*store_, "key/000000", version_), std::string(100, 'v'));
+  EXPECT_EQ(read_value(*store_, "key/000000", version_), make_compressible_value(100, 0));
 }
 
 TEST_F(DamagedBlocksTest, NeedsNoErasureIfLaterWritesHideDamageOfIngestedFile) {

@@ -24,7 +24,7 @@ class DamagedTableTest : public RowStoreTest {
   void SetUp() override {
     reopen_store();
     for (int index = 0; index < kRowCount; ++index) {
-      write_version(1, pack_mutations({{MutationType::set, format_key(index), value_}}));
+      write_version(1, pack_mutations({{MutationType::set, format_key(index), make_value(format_key(index))}}));
     }
     require_success(store_->flush_writes());
     store_.reset();
@@ -32,7 +32,7 @@ class DamagedTableTest : public RowStoreTest {
         open_database(make_rows_options(1 << 20, 1 << 20), database_path_, /*is_read_only=*/false).value();
     database->GetLiveFilesMetaData(&tables_);
     rocksdb::CompactionOptions options;
-    options.compression = rocksdb::kNoCompression;
+    options.compression = database->GetOptions().compression;
     options.output_file_size_limit = 40'000;
     require_success(
         convert_status(database->CompactFiles(options, {tables_.at(0).name}, database->NumberLevels() - 1)));
@@ -42,6 +42,10 @@ class DamagedTableTest : public RowStoreTest {
   }
 
   static std::string format_key(int index) { return fmt::format("row/{:03}", index); }
+
+  static std::string make_value(std::string_view key) {
+    return make_compressible_value(1000, XXH3_64bits(key.data(), key.size()));
+  }
 
   Result<void> read_key(std::string_view key, Version version = 2) {
     proto::ReadRequest request;
@@ -65,7 +69,6 @@ class DamagedTableTest : public RowStoreTest {
   // The history would replace the compacted tables.
   void remove_history() const { fs::remove_all(options_.directory + "/history"); }
 
-  const std::string value_ = std::string(1000, 'v');
   const fs::path database_path_ = options_.directory + "/newest";
   std::vector<rocksdb::LiveFileMetaData> tables_;  // In key order.
 };
@@ -93,7 +96,7 @@ TEST_P(DamagedTableHistoryTest, OpensReportsDamageAndServesOtherTables) {
     for (int index = 0; index < kRowCount; ++index) {
       const std::string key = format_key(index);
       if (is_replaced || key < tables_[1].smallestkey || key > tables_[1].largestkey) {
-        ASSERT_EQ(read_value(*store_, key, 1), value_);
+        ASSERT_EQ(read_value(*store_, key, 1), make_value(key));
       } else {
         const Result<void> result = read_key(key);
         ASSERT_TRUE(!result && result.error().code == ErrorCode::corruption) << key;
@@ -114,7 +117,7 @@ TEST_F(DamagedTableTest, ReturnsToErasedRowsWithDamagedFooter) {
   ASSERT_EQ(store_->get_erased_metadata(), "1");
   require_success(store_->restore_erased_rows());
   reopen_store();
-  EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
+  EXPECT_EQ(read_value(*store_, format_key(0), 1), make_value(format_key(0)));
 }
 
 // The open store has the table's footer and its block with the state record in memory.
@@ -122,7 +125,7 @@ TEST_F(DamagedTableTest, CannotReopenFilesWithUnreadableStateRecord) {
   reopen_store();
   overwrite_tail(database_path_ / tables_.back().relative_filename, 1);
   EXPECT_FALSE(store_->can_reopen_files());
-  EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
+  EXPECT_EQ(read_value(*store_, format_key(0), 1), make_value(format_key(0)));
 }
 
 // After each fault the manifest may lack the record of a compaction or a flush.
@@ -164,7 +167,7 @@ TEST_P(DamagedTableHistoryTest, OpensWithMissingTableBesideUnlistedTable) {
     for (int index = 0; index < kRowCount; ++index) {
       const std::string key = format_key(index);
       if (GetParam() || key < tables_[1].smallestkey || key > tables_[1].largestkey) {
-        ASSERT_EQ(read_value(*store_, key, 1), value_);
+        ASSERT_EQ(read_value(*store_, key, 1), make_value(key));
       } else {
         ASSERT_FALSE(read_key(key)) << key;
       }
@@ -210,7 +213,7 @@ TEST_F(DamagedTableTest, KeepsHistoryBesideDamagedTable) {
   write_version(2, pack_mutations({{MutationType::set, format_key(0), "new"}}));
   require_success(store_->flush_writes());
   reopen_store();
-  EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
+  EXPECT_EQ(read_value(*store_, format_key(0), 1), make_value(format_key(0)));
 }
 
 // Each iteration is one replica.
@@ -223,7 +226,8 @@ TEST_F(RowStoreTest, ScansRowBetweenOverlappingDamagedBlocks) {
     Version version = 0;
     for (const std::string_view table_keys : {"ac", "bd"}) {
       for (const char key : table_keys) {
-        write_version(++version, pack_mutations({{MutationType::set, std::string(1, key), std::string(10'000, key)}}));
+        write_version(++version,
+                      pack_mutations({{MutationType::set, std::string(1, key), make_compressible_value(10'000, key)}}));
       }
       require_success(store_->flush_writes());
     }
@@ -231,7 +235,7 @@ TEST_F(RowStoreTest, ScansRowBetweenOverlappingDamagedBlocks) {
     for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory + "/newest")) {
       std::string content;
       require_success(convert_status(rocksdb::ReadFileToString(rocksdb::Env::Default(), entry.path(), &content)));
-      const std::size_t offset = content.find(std::string(100, damaged_key));
+      const std::size_t offset = content.find(get_literal_part(make_compressible_value(100, damaged_key)));
       if (offset != std::string::npos) std::fstream(entry.path()).seekp(static_cast<std::streamoff>(offset)) << "xx";
     }
     reopen_store();
@@ -254,11 +258,12 @@ class DamagedLevel0Test : public DamagedTableTest, public testing::WithParamInte
   void SetUp() override {
     DamagedTableTest::SetUp();
     reopen_store();
-    for (int index = 0; index < kRowCount; ++index) expected_rows_[format_key(index)] = value_;
+    for (int index = 0; index < kRowCount; ++index) expected_rows_[format_key(index)] = make_value(format_key(index));
     for (const int table_index : {0, 1}) {
       const Version version = 2 + table_index;
       const auto set_row = [&](const std::string& key, std::size_t size) {
-        expected_rows_[key] = std::string(size, static_cast<char>('a' + table_index));
+        expected_rows_[key] =
+            key < "z" ? make_compressible_value(size, table_index) : make_random_value(size, table_index);
         write_version(version, pack_mutations({{MutationType::set, key, expected_rows_[key]}}));
       };
       for (int index = table_index; index < 120; index += 4) set_row(format_key(index), 10'000);

@@ -28,7 +28,7 @@ class DeletedRowsTest : public RowStoreTest, public testing::WithParamInterface<
     write_version(1, sets);
     // Enough live data that no full compaction removes the tombstones.
     for (int index = 0; index < 48; ++index) {
-      write_version(1, pack_mutations({{MutationType::set, fmt::format("z{}", index), std::string(1 << 20, 'x')}}));
+      write_version(1, pack_mutations({{MutationType::set, fmt::format("z{}", index), make_random_value(1 << 20)}}));
     }
     // Tombstones that hide no flushed row would cost the first scan nothing.
     require_success(store_->flush_writes());

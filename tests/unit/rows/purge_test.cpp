@@ -1,7 +1,7 @@
+#include <cstring>
 #include <fstream>
 #include <map>
 #include <random>
-#include <set>
 #include <sstream>
 
 #include "tests/unit/rows/row_store_fixture.h"
@@ -9,24 +9,16 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::string_view kValuePrefix = "value:";
-constexpr std::size_t kValueIdBytes = kValuePrefix.size() + 16;
-
 class PurgeTest : public RowStoreTest {
  protected:
-  // Returns the first kValueIdBytes of each value in any file.
-  std::set<std::string> list_stored_value_ids() const {
-    std::set<std::string> ids;
+  // Returns the content of all files. It holds the get_literal_part of each stored value.
+  std::string read_all_files() const {
+    std::ostringstream stream;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
       if (!entry.is_regular_file() || entry.path().parent_path().filename() == "reserve") continue;
-      std::ostringstream stream;
-      stream << std::ifstream(entry.path(), std::ios::binary).rdbuf();
-      const std::string_view content = stream.view();
-      for (std::size_t offset = 0; (offset = content.find(kValuePrefix, offset)) != std::string_view::npos; ++offset) {
-        ids.emplace(content.substr(offset, kValueIdBytes));
-      }
+      if (entry.file_size() > 0) stream << std::ifstream(entry.path(), std::ios::binary).rdbuf();
     }
-    return ids;
+    return stream.str();
   }
 };
 
@@ -34,7 +26,7 @@ TEST_F(PurgeTest, RemovesHiddenValuesOfRangeAndKeepsAllRows) {
   options_.write_buffer_bytes = 256 << 10;
   const auto format_key = [](std::uint64_t index) { return fmt::format("key/{:05}", index); };
   std::map<std::string, std::string> rows;
-  std::map<std::string, std::string> keys_by_value_id;
+  std::map<std::string, std::string> keys_by_literal;
   std::uint64_t version = 0;
   for (int seed = 0; seed < get_seed_count(); ++seed) {
     std::mt19937_64 random(seed);
@@ -52,9 +44,9 @@ TEST_F(PurgeTest, RemovesHiddenValuesOfRangeAndKeepsAllRows) {
           append_mutation(mutations, {MutationType::clear, key, ""});
           rows.erase(key);
         } else {
-          const std::string id = fmt::format("{}{:016x}", kValuePrefix, random());
-          keys_by_value_id[id] = key;
-          append_mutation(mutations, {MutationType::set, key, rows[key] = id + std::string(1000, 'v')});
+          rows[key] = make_compressible_value(1000, random());
+          keys_by_literal.emplace(get_literal_part(rows[key]), key);
+          append_mutation(mutations, {MutationType::set, key, rows[key]});
         }
       }
       write_version(Version{++version}, mutations);
@@ -65,17 +57,18 @@ TEST_F(PurgeTest, RemovesHiddenValuesOfRangeAndKeepsAllRows) {
     ASSERT_TRUE(wait_until([&] { return store_->purge_rows(range, Version{version}).has_value(); }));
     EXPECT_TRUE(scan_range(*store_, {"key/", "key0"}, Version{version}).rows == Rows(rows.begin(), rows.end()));
     store_.reset();
-    const std::set<std::string> stored_ids = list_stored_value_ids();
-    for (const auto& [id, key] : keys_by_value_id) {
+    const std::string content = read_all_files();
+    for (const auto& [literal, key] : keys_by_literal) {
       if (key < range.begin || key >= range.end) continue;
-      ASSERT_EQ(stored_ids.contains(id), rows.contains(key) && rows[key].starts_with(id)) << key << ", seed " << seed;
+      const bool is_stored = memmem(content.data(), content.size(), literal.data(), literal.size()) != nullptr;
+      ASSERT_EQ(is_stored, rows.contains(key) && get_literal_part(rows[key]) == literal) << key << ", seed " << seed;
     }
   }
 }
 
 TEST_F(PurgeTest, WaitsForHistoryThatLinksToReplacedTables) {
   reopen_store();
-  const std::string value = fmt::format("{}{:016x}", kValuePrefix, 1);
+  const std::string value = make_compressible_value(100, 1);
   write_version(Version{1}, pack_mutations({{MutationType::set, "a", value}}));
   require_success(store_->flush_writes());
   write_version(Version{2}, pack_mutations({{MutationType::clear, "a", ""}}));
@@ -88,11 +81,12 @@ TEST_F(PurgeTest, WaitsForHistoryThatLinksToReplacedTables) {
     return status || status.error().message.contains("replaced row files");
   }));
   EXPECT_FALSE(status.has_value());
+  EXPECT_TRUE(read_all_files().contains(get_literal_part(value)));
   EXPECT_EQ(read_value(*store_, "c", Version{2}), std::nullopt);
   require_success(store_->raise_gc_watermark(Version{3}));
   ASSERT_TRUE(wait_until([&] { return store_->purge_rows({"a", "b"}, Version{2}).has_value(); }));
   store_.reset();
-  EXPECT_TRUE(list_stored_value_ids().empty());
+  EXPECT_FALSE(read_all_files().contains(get_literal_part(value)));
 }
 
 TEST_F(PurgeTest, WaitsForRemovalOfUnlistedTable) {
@@ -100,7 +94,7 @@ TEST_F(PurgeTest, WaitsForRemovalOfUnlistedTable) {
   write_version(1, pack_mutations({{MutationType::set, "key", "row"}}));
   require_success(store_->raise_gc_watermark(1));
   const std::string path = options_.directory + "/newest/UNLISTED-99";
-  std::ofstream(path) << kValuePrefix;
+  std::ofstream(path) << "row";
   const auto is_waiting_for_files = [&](const KeyRange& range) {
     const Result<void> result = store_->purge_rows(range, 1);
     return !result && result.error().message.contains("row files");

@@ -32,8 +32,8 @@ class RocksDefectsTest : public RowStoreTest {
 
   void put_rows(int first_index, int end_index, int stride) {
     std::string row;
-    encode_row({1, std::string(100, 'v')}, row);
     for (int index = first_index; index < end_index; index += stride) {
+      encode_row({1, make_compressible_value(100, index)}, row);
       require_success(convert_status(database_->Put({}, make_row_key(index), row)));
     }
     require_success(convert_status(database_->Flush({})));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -42,6 +43,25 @@ inline std::string pack_mutations(std::initializer_list<Mutation> mutations) {
   for (const Mutation& mutation : mutations) append_mutation(packed, mutation);
   return packed;
 }
+
+// Takes `byte_count` bytes in a file, unless a block holds it twice.
+inline std::string make_random_value(std::size_t byte_count, std::uint64_t seed = 0) {
+  std::string value;
+  for (std::uint64_t index = 0; value.size() < byte_count; ++index) {
+    append_fixed64(value, XXH3_64bits_withSeed(&index, sizeof(index), seed));
+  }
+  value.resize(byte_count);
+  return value;
+}
+
+// Blocks of such values are compressed. Each takes about `file_bytes` there, and twice as many in memory.
+inline std::string make_compressible_value(std::size_t file_bytes, std::uint64_t seed) {
+  return make_random_value(file_bytes, seed) + std::string(file_bytes, 'v');
+}
+
+// Returns the part of a result of either function that a search of a compressed file finds. LZ4 may encode the first
+// and the last random bytes as a part of a match.
+inline std::string_view get_literal_part(std::string_view value) { return value.substr(8, 16); }
 
 inline std::string encode_number(std::uint64_t number) {
   std::string bytes;

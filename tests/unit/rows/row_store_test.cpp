@@ -99,7 +99,7 @@ TEST_F(RowStoreTest, BoundsScanOverTombstones) {
   constexpr int kRowCount = 150'000;
   reopen_store();
   // The large rows keep the tombstones below the threshold of a full compaction.
-  write_version(1, pack_rows(kRowCount + 1, kRowCount + 31, MutationType::set, std::string(1 << 20, 'v')));
+  write_version(1, pack_rows(kRowCount + 1, kRowCount + 31, MutationType::set, make_random_value(1 << 20)));
   write_version(2, pack_rows(0, kRowCount + 1, MutationType::set));
   // Scans skip tombstones that hide no flushed row.
   require_success(store_->flush_writes());
@@ -143,7 +143,7 @@ TEST_F(RowStoreTest, ReclaimsSpaceOfClearedRows) {
   Version version = 0;
   for (const std::string& mutations :
        {pack_rows(0, 2000, MutationType::clear), pack_mutations({{MutationType::clear_range, "", "z"}})}) {
-    write_version(++version, pack_rows(0, 2000, MutationType::set, std::string(4096, 'v')));
+    write_version(++version, pack_rows(0, 2000, MutationType::set, make_compressible_value(4096, 0)));
     require_success(store_->flush_writes());
     ASSERT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes > 8'000'000; }));
     write_version(++version, mutations);
@@ -159,7 +159,7 @@ TEST_F(RowStoreTest, ReclaimsSpaceOfOverwrittenRows) {
   constexpr std::size_t kValueBytes = 4096;
   reopen_store();
   for (Version version = 1; version <= 60; ++version) {
-    write_version(version, pack_rows(0, kRowCount, MutationType::set, std::string(kValueBytes, 'v')));
+    write_version(version, pack_rows(0, kRowCount, MutationType::set, make_compressible_value(kValueBytes, 0)));
     require_success(store_->flush_writes());
     require_success(store_->raise_gc_watermark(version - 1));
   }
@@ -169,7 +169,9 @@ TEST_F(RowStoreTest, ReclaimsSpaceOfOverwrittenRows) {
 TEST_F(RowStoreTest, SplitsRangeNearMiddle) {
   reopen_store();
   EXPECT_EQ(store_->find_split_key({"", "z"}), "");
-  write_version(1, pack_rows(0, 10'000, MutationType::set, std::string(100, 'v')));
+  for (int index = 0; index < 10'000; ++index) {
+    write_version(1, pack_rows(index, index + 1, MutationType::set, make_compressible_value(90, index)));
+  }
   require_success(store_->flush_writes());
   const KeyRange range{make_key(4000), "z"};
   EXPECT_NEAR(store_->estimate_size(range), 6000 * 110, 100'000);

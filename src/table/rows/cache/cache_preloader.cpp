@@ -3,6 +3,7 @@
 #include <future>
 
 #include "table/rows/cache/row_loader.h"
+#include "table/rows/rocksdb/table_sizes.h"
 
 namespace tillerkv {
 namespace {
@@ -28,7 +29,8 @@ void append_split_ranges(const RowDatabase& database, const KeyRange& range, int
 
 // The database also holds overwritten rows.
 bool may_cache_all_rows(RowDatabase& database) {
-  return database.estimate_size("", kRowKeyLimit) / 2 < database.get_cache().get_capacity_bytes();
+  const Result<TableContentSizes> sizes = estimate_content_sizes(database.get_tables());
+  return sizes && sizes->row_bytes / 2 < database.get_cache().get_capacity_bytes();
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ rocksdb::Status run_compaction_step(rocksdb::DB& database, const CompactionStep&
   };
   StepContext context{step.boundary_keys, file_bytes, TombstoneFilter(find_older_row)};
   rocksdb::CompactionOptions options;
-  options.compression = rocksdb::kNoCompression;
+  options.compression = database.GetOptions().compression;
   options.max_subcompactions = 1;
   running_step = &context;
   rocksdb::Status status = database.CompactFiles(options, step.input_files, step.output_level);

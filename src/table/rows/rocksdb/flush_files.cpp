@@ -63,13 +63,18 @@ class GroupKeyComparator final : public rocksdb::Comparator {
   }
 };
 
-rocksdb::Options make_versions_options(rocksdb::Options options) {
-  static const GroupKeyComparator comparator;
+rocksdb::Options make_unfiltered_options(rocksdb::Options options, std::size_t block_bytes) {
   auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.filter_policy = nullptr;
   table.partition_filters = false;
-  table.block_size = std::size_t{16} << 10;
+  table.block_size = block_bytes;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
+
+rocksdb::Options make_versions_options(const rocksdb::Options& rows_options) {
+  static const GroupKeyComparator comparator;
+  rocksdb::Options options = make_unfiltered_options(rows_options, std::size_t{16} << 10);
   options.comparator = &comparator;
   options.table_properties_collector_factories.clear();
   return options;
@@ -331,8 +336,9 @@ Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, 
 
 Result<void> write_staged_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                const StagedFile& file, std::string_view rows) {
+  // The file hides all older rows, so it needs no filter; see make_rows_options.
+  rocksdb::Options options = make_unfiltered_options(rows_options, kRowBlockBytes);
   // The WritePacer follows the rate of the write buffers. The caller has its own limit.
-  rocksdb::Options options = rows_options;
   options.rate_limiter = nullptr;
   TableWriter writer(options, path);
   std::string encoded_row;

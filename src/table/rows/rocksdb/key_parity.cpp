@@ -1,7 +1,7 @@
 #include "table/rows/rocksdb/key_parity.h"
 
-#include <array>
 #include <bit>
+#include <deque>
 
 #include "common/bytes.h"
 
@@ -11,8 +11,9 @@ namespace {
 constexpr const char* kPropertyName = "tillerkv.key_parity.1";
 // A power of two, like each smaller parity. Only the longest keys need it.
 constexpr std::size_t kMaxParityBytes = std::size_t{128} << 10;
-// The parity covers this many consecutive blocks, which is what one sector can span.
-constexpr std::size_t kCoveredBlockCount = 3;
+// The parity covers the consecutive blocks that one sector can span, and at least this many.
+constexpr std::uint64_t kSectorBytes = 4096;
+constexpr std::size_t kMinCoveredBlockCount = 3;
 // An iterator cannot return the keys beside a damaged block, and the next one is encoded relative to them.
 constexpr std::size_t kNeighborKeyCount = 3;
 // The part of the key stream on each side of the damage that RecoveredKeys includes.
@@ -54,16 +55,13 @@ class KeyParityCollector final : public rocksdb::TablePropertiesCollector {
       deleted_key_ = key;
       return {};
     }
-    if (std::exchange(file_size_, file_size) != file_size) {
-      std::ranges::rotate(block_offsets_, block_offsets_.begin() + 1);
-      block_offsets_.back() = stream_bytes_;
-    }
+    if (file_size != covered_blocks_.back().file_offset) start_block(file_size);
     const std::size_t old_size = pending_.size();
     append_stream_key(pending_, previous_key_, key);
     previous_key_ = key;
     stream_bytes_ += pending_.size() - old_size;
     max_key_bytes_ = std::max(max_key_bytes_, pending_.size() - old_size);
-    max_covered_bytes_ = std::max(max_covered_bytes_, stream_bytes_ - block_offsets_.front());
+    max_covered_bytes_ = std::max(max_covered_bytes_, stream_bytes_ - covered_blocks_.front().stream_offset);
     if (pending_.size() >= kMaxParityBytes) consume_bytes(pending_.size() / kMaxParityBytes * kMaxParityBytes);
     return {};
   }
@@ -81,6 +79,19 @@ class KeyParityCollector final : public rocksdb::TablePropertiesCollector {
   }
 
  private:
+  struct BlockStart {
+    std::uint64_t file_offset = 0;
+    std::size_t stream_offset = 0;
+  };
+
+  void start_block(std::uint64_t file_offset) {
+    covered_blocks_.push_back({file_offset, stream_bytes_});
+    while (covered_blocks_.size() > kMinCoveredBlockCount &&
+           covered_blocks_[1].file_offset + kSectorBytes <= file_offset) {
+      covered_blocks_.pop_front();
+    }
+  }
+
   void consume_bytes(std::size_t byte_count) {
     const std::string_view bytes = std::string_view(pending_).substr(0, byte_count);
     add_to_parity(parity_, bytes);
@@ -94,8 +105,7 @@ class KeyParityCollector final : public rocksdb::TablePropertiesCollector {
   std::string parity_ = std::string(kMaxParityBytes, '\0');
   std::uint64_t checksum_ = 0;
   std::size_t stream_bytes_ = 0;
-  std::uint64_t file_size_ = 0;
-  std::array<std::size_t, kCoveredBlockCount> block_offsets_{};  // In the stream, of the newest blocks.
+  std::deque<BlockStart> covered_blocks_ = {BlockStart{}};  // The newest blocks.
   std::size_t max_covered_bytes_ = 0;
   std::size_t max_key_bytes_ = 0;
 };

@@ -1,7 +1,7 @@
 #include "table/rows/rocksdb/range_deletions.h"
 
 #include "table/rows/buffer/cleared_ranges.h"
-#include "table/rows/row_store.h"
+#include "table/rows/rocksdb/table_sizes.h"
 
 namespace tillerkv {
 namespace {
@@ -31,7 +31,10 @@ class DeletionPlanner {
     deletions_.ranges.push_back(std::move(range));
   }
 
-  RangeDeletions take_deletions() { return std::move(deletions_); }
+  RangeDeletions take_deletions() {
+    deletions_.deleted_bytes += enumerated_rows_.compute_total_bytes();
+    return std::move(deletions_);
+  }
 
  private:
   // All ranges share one cursor, because a seek reads the block of the next row, however large and distant that is.
@@ -66,11 +69,11 @@ class DeletionPlanner {
         if (enumerated_row_count_ > kMaxEnumeratedRows || enumerated_bytes_ > kMaxEnumeratedBytes) break;
       }
       bytes += row_bytes;
+      enumerated_rows_.add_row(position.key, *position.row->value);
     }
     const bool is_complete = result && is_past_range();
-    if (!is_complete) bytes += estimate_size_(result ? position.key : range.begin, range.end);
+    if (!is_complete) deletions_.deleted_bytes += estimate_size_(result ? position.key : range.begin, range.end);
     if (!result) cursor_.reset();
-    deletions_.deleted_bytes += bytes;
     if (!is_complete || !is_small) return false;
     key_memory_bytes_ = key_memory_bytes;
     return true;
@@ -80,6 +83,7 @@ class DeletionPlanner {
   const SizeEstimator estimate_size_;
   std::unique_ptr<LayerCursor> cursor_;  // Null before the first range, and after an error.
   RangeDeletions deletions_;
+  FileSizeEstimator enumerated_rows_;
   std::size_t key_memory_bytes_ = 0;
   std::size_t enumerated_row_count_ = 0;
   std::uint64_t enumerated_bytes_ = 0;

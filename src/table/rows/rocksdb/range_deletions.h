@@ -17,7 +17,7 @@ struct RangeDeletions {
   // range tombstones could otherwise span all rows.
   std::vector<std::string> keys;
   std::vector<KeyRange> ranges;
-  // Estimates what a full compaction would free.
+  // Estimates the file bytes that a full compaction would free.
   std::uint64_t deleted_bytes = 0;
   // Whether a tombstone may hide an ingested row of the same flush.
   bool keeps_all_tombstones = false;

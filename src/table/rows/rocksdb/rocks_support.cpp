@@ -151,6 +151,7 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   // The default rises with RocksDB's version, and an older one could then not read the files after a rollback.
   table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
+  table.block_size = kRowBlockBytes;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Indexes and filters are partitioned and cached, so that their memory is bounded. Data blocks do not evict them.
   table.block_cache = create_bypassable_cache(rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/-1,
@@ -158,6 +159,7 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
                                                                    /*high_pri_pool_ratio=*/0.875));
   // Index entries between restart points omit their common prefix and their offset.
   table.index_block_restart_interval = 16;
+  table.enable_index_compression = false;
   table.cache_index_and_filter_blocks = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
@@ -170,7 +172,10 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   options.create_if_missing = true;
   // No memtable is used, but RocksDB pins the index and filter of a level 0 file only up to 1.5 times this size.
   options.write_buffer_size = write_buffer_bytes;
-  options.compression = rocksdb::kNoCompression;
+  options.compression = rocksdb::kLZ4Compression;
+  // A table with no older one below it gets no filter. Those would take most of the memory, and save only one block
+  // read for an absent key.
+  options.optimize_filters_for_hits = true;
   // One for each sorted run outside level 0.
   options.num_levels = 32;
   Compactor::configure_database(options);

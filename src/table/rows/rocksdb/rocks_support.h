@@ -14,6 +14,8 @@ namespace tillerkv {
 
 // Above all rows. In a rows file it holds the state record, and in a versions file the cleared ranges.
 inline constexpr std::string_view kReservedKey = kRowKeyLimit;
+// Before compression. A block ends with the row that reaches this size.
+inline constexpr std::size_t kRowBlockBytes = 4096;
 
 Result<void> sync_directory(const std::filesystem::path& directory);
 Result<void> link_file(const std::filesystem::path& source_path, const std::filesystem::path& link_path);

@@ -14,6 +14,7 @@
 #include "table/rows/rocksdb/flush_replay.h"
 #include "table/rows/rocksdb/manifest_recovery.h"
 #include "table/rows/rocksdb/rocks_defects.h"
+#include "table/rows/rocksdb/table_sizes.h"
 #include "tillerkv/limits.h"
 
 namespace tillerkv {
@@ -24,9 +25,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
-// For indexes and filters it grows by this fraction of the tables, up to half of cache_bytes and this limit.
-constexpr std::uint64_t kIndexCacheDivisor = 256;
-constexpr std::uint64_t kMaxIndexCacheBytes = std::uint64_t{3} << 30;
+// For indexes and filters it grows by their size, up to this fraction of cache_bytes.
+constexpr std::size_t kMaxIndexCacheDivisor = 2;
 constexpr std::size_t kMetadataCacheBytes = std::size_t{1} << 20;
 constexpr Duration kOldReadTimeout = 100ms;
 // For all base values of one flush. Uncached rows, large values or a failing disk would otherwise stall the writes.
@@ -510,22 +510,25 @@ bool RowDatabase::do_buffers_shrink_rows(const ReadView& view) const {
     deleted_bytes +=
         plan_deletions(*view.flushed, *buffer).deleted_bytes + estimate_tombstone_bytes(buffer->list_keys());
   }
-  std::uint64_t added_bytes = 0;
-  for (auto buffer = view.buffers.begin(); buffer != view.buffers.end() && added_bytes < deleted_bytes; ++buffer) {
+  FileSizeEstimator added_rows;
+  for (auto buffer = view.buffers.begin(); buffer != view.buffers.end(); ++buffer) {
     for (const WriteBuffer::KeyNode* node : (*buffer)->list_keys()) {
+      if (added_rows.get_block_bytes() >= deleted_bytes) return false;
       const auto has_key = [&](const auto& newer) {
         return newer->find_row(HashedKey(node->get_key()), kNewestVersion).has_value();
       };
       if (node->get_newest()->is_tombstone || std::any_of(view.buffers.begin(), buffer, has_key)) continue;
-      added_bytes += node->key_size + node->get_newest()->value_size;
+      added_rows.add_row(node->get_key(), node->get_newest()->get_row().value.value_or(""));
     }
   }
-  return added_bytes < deleted_bytes;
+  return added_rows.compute_total_bytes() < deleted_bytes;
 }
 
 void RowDatabase::resize_block_cache() const {
-  const std::uint64_t index_bytes =
-      std::min({compactor_->sum_table_bytes() / kIndexCacheDivisor, cache_bytes_ / 2, kMaxIndexCacheBytes});
+  // After an error, the next flush repeats it.
+  const Result<TableContentSizes> sizes = estimate_content_sizes(*database_);
+  if (!sizes) return;
+  const std::uint64_t index_bytes = std::min(sizes->index_bytes, cache_bytes_ / kMaxIndexCacheDivisor);
   const auto& table = *rows_options_.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.block_cache->SetCapacity(cache_bytes_ / kBlockCacheDivisor + index_bytes);
 }
@@ -559,17 +562,20 @@ RangeDeletions RowDatabase::plan_deletions(const FlushedState& state, const Writ
       [this](std::string_view begin, std::string_view end) { return estimate_size(begin, end); }, ingestions);
 }
 
-// Extrapolates from a sample the size of the readable rows that `nodes` delete, and of their tombstones.
+// Extrapolates from a sample the file bytes of the readable rows that `nodes` delete, and of their tombstones.
 std::uint64_t RowDatabase::estimate_tombstone_bytes(KeyNodes nodes) const {
   const std::size_t stride = nodes.size() / kDeletionSampleCount + 1;
-  std::uint64_t sampled_bytes = 0;
+  FileSizeEstimator sampled_rows;
+  FileSizeEstimator tombstones;
   for (std::size_t index = stride / 2; index < nodes.size(); index += stride) {
     if (!nodes[index]->get_newest()->is_tombstone) continue;
     rocksdb::PinnableSlice row;
     const bool is_found = database_->Get({}, database_->DefaultColumnFamily(), nodes[index]->get_key(), &row).ok();
-    if (is_found) sampled_bytes += 2 * nodes[index]->key_size + row.size();
+    if (!is_found) continue;
+    sampled_rows.add_row(nodes[index]->get_key(), row.ToStringView());
+    tombstones.add_row(nodes[index]->get_key(), "");
   }
-  return sampled_bytes * stride;
+  return (sampled_rows.compute_total_bytes() + tombstones.compute_total_bytes()) * stride;
 }
 
 }  // namespace tillerkv

@@ -1,8 +1,9 @@
 // The files of a row store, in format version 4. flush_files.h describes the entries of the tables.
 //
 // A varint is unsigned LEB128. A string is a varint length and the bytes. An optional value is varint 0 for a
-// tombstone, otherwise varint (length + 1) and the bytes. All files are uncompressed RocksDB block-based tables of
-// `format_version` 5 with XXH3 block checksums. A generation counts the flushes that contained rows.
+// tombstone, otherwise varint (length + 1) and the bytes. All files are RocksDB block-based tables of
+// `format_version` 5 with XXH3 block checksums. Each data block is plain or LZ4. A generation counts the flushes that
+// contained rows.
 //
 //   Path                                        Content
 //   ----                                        -------
