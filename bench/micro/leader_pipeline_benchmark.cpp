@@ -1,6 +1,8 @@
 // The leader alone, on the threads that it has in a server: three that read, parse, validate and reply over loopback
 // TCP, one that deduplicates, checks conflicts and encodes log records, and one that sorts and merges the conflict
-// index. The log is omitted: a record counts as committed once it is encoded. Six further threads stand for the nodes.
+// index. The log is omitted: a record counts as committed once it is encoded. Further threads stand for the nodes.
+// The traffic is that of actor hosts: `arcade` commits of sessions that an owner lease holds, each with a read of a group
+// row. A commit that conflicts is repeated with a reservation.
 #include <benchmark/benchmark.h>
 
 #include <ctime>
@@ -17,10 +19,14 @@
 namespace tillerkv::bench {
 namespace {
 
-constexpr std::uint32_t kActorCount = 2'000'000;
+constexpr std::uint32_t kActorCount = 10'000'000;
 constexpr std::size_t kStateBytes = 160;
-constexpr std::uint32_t kNodeCount = 6;
-constexpr std::size_t kRequestsInFlight = 4096;
+constexpr std::uint32_t kNodeCount = 10;
+constexpr std::uint32_t kGroupCount = 16'384;
+// The versions by which the read of a group row is older than the other reads.
+constexpr Version kDirectoryLag = 20'000;
+constexpr std::uint64_t kLeaseId = 1;
+constexpr std::size_t kRequestsInFlight = 8000;
 constexpr Duration kIdleTimeout = 10s;
 constexpr Duration kMeasuredDuration = 5s;
 constexpr RecordHeader kBase{.epoch = 2, .index = 1, .last_version = 1};
@@ -70,36 +76,66 @@ class LoadNode {
       : actors_(actors),
         node_index_(node_index),
         random_(node_index + 1),
-        sequences_(client_count / kNodeCount),
+        sequences_(client_count / kNodeCount, kSessionSequenceBase),
+        calls_(kRequestsInFlight / kNodeCount),
         channel_(loop, loop.connect(address, Service::peer), {}, kIdleTimeout, Role::server,
                  {.handle_open = [this] { fill_window(); },
                   .handle_message = [this](proto::Message& message) { return handle_reply(message.commit_reply()); },
                   .handle_close = [](const Error& error) { CHECK_EQ(error.message, ""); }}) {}
 
  private:
+  struct Call {
+    Action action;
+    std::uint32_t session_index = 0;
+    std::uint64_t reservation_token = 0;
+  };
+
   void fill_window() {
-    for (std::size_t count = 0; count < kRequestsInFlight / kNodeCount; ++count) send_request();
+    for (std::uint32_t index = 0; index < sequences_.size(); ++index) idle_sessions_.push_back(index);
+    for (std::size_t index = 0; index < calls_.size(); ++index) start_call(index);
   }
 
   Result<void> handle_reply(const proto::CommitReply& reply) {
     CHECK(reply.has_conflict_range() || (!reply.has_error() && reply.version() > kBase.last_version));
     snapshot_version_ = reply.known_point().version();
-    send_request();
+    Call& call = calls_[reply.id()];
+    if (reply.has_error()) {
+      if (call.reservation_token == 0) call.reservation_token = random_.draw_integer(1, ~std::uint32_t{0});
+      send_request(reply.id());
+    } else {
+      idle_sessions_.push_back(call.session_index);
+      start_call(reply.id());
+    }
     return {};
   }
 
-  void send_request() {
-    const Action action = draw_action(actors_.draw_actor(random_), {kActorCount, 0}, actors_, random_);
-    const std::uint32_t client = action.actor % sequences_.size();
+  void start_call(std::size_t index) {
+    calls_[index] = {draw_action(actors_.draw_actor(random_), {kActorCount, 0}, actors_, random_),
+                     idle_sessions_.front()};
+    idle_sessions_.pop_front();
+    send_request(index);
+  }
+
+  void send_request(std::size_t index) {
+    const Call& call = calls_[index];
+    std::uint64_t& sequence = sequences_[call.session_index];
     proto::CommitRequest& request = *message_.mutable_commit_request();
     request.Clear();
-    request.set_id(++last_request_id_);
-    request.set_client_id(make_client_id(client * kNodeCount + node_index_));
-    request.set_delivered_first(std::min<std::uint64_t>(1, sequences_[client]));
-    request.set_delivered_last(sequences_[client]);
-    request.set_sequence(++sequences_[client]);
+    request.set_id(index);
+    request.set_client_id(make_client_id(call.session_index * kNodeCount + node_index_));
+    request.set_generation(1);
+    if (is_session_sequence(sequence)) {
+      request.set_delivered_first(kSessionSequenceBase + 1);
+      request.set_delivered_last(sequence);
+    }
+    request.set_sequence(++sequence);
     request.set_snapshot_version(snapshot_version_);
-    add_operations(action, request);
+    request.set_reservation_token(call.reservation_token);
+    request.set_reservation_ms(call.reservation_token == 0 ? 0 : 100);
+    append_read_range(*request.mutable_reads(), {make_key("\xfe/players/", call.action.actor % kGroupCount), ""});
+    const Version directory_version = std::max(snapshot_version_, kBase.last_version + kDirectoryLag) - kDirectoryLag;
+    append_read_group(*request.mutable_read_groups(), sequence, {directory_version}, request.reads().size());
+    add_operations(call.action, request);
     channel_.send_message(message_);
   }
 
@@ -107,8 +143,9 @@ class LoadNode {
   std::uint32_t node_index_;
   Random random_;
   std::vector<std::uint64_t> sequences_;
+  std::deque<std::uint32_t> idle_sessions_;
+  std::vector<Call> calls_;
   Version snapshot_version_ = kBase.last_version;
-  std::uint64_t last_request_id_ = 0;
   proto::Message message_;
   Channel channel_;
 };
@@ -148,6 +185,7 @@ struct Sample {
   double lease_cpu_seconds;
   double decision_count;
   double commit_count;
+  double reservation_count;
   double retained_version_count;
   std::size_t index_bytes;
 };
@@ -168,8 +206,14 @@ class Leader {
                   {.handle_open = [](ChannelId, const proto::Hello&) {},
                    .handle_input = std::bind_front(&Leader::submit_request, this),
                    .handle_close = [](ChannelId) {}}) {
+    std::string buffer;
+    resolver_.get_leases().finish_load();
+    CHECK_EQ(resolver_.get_leases().open_lease({}, kBase.last_version, buffer).row.id(), kLeaseId);
     for (std::uint32_t client = 0; client < client_count; ++client) {
-      resolver_.add_client_row(make_client_id(client), {});
+      ClientRecord record;
+      record.open_session(make_client_id(client), /*session_token=*/client + 1, buffer);
+      record.set_owner(kLeaseId, kBase.last_version);
+      resolver_.add_client_row(make_client_id(client), {record.encode_row(buffer)});
     }
   }
 
@@ -199,6 +243,7 @@ class Leader {
             static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) * 1e-9,
             static_cast<double>(counters["leader_commits_total"] + counters["leader_rejections_conflict_total"]),
             static_cast<double>(counters["leader_commits_total"]),
+            static_cast<double>(counters["leader_reservations_total"]),
             static_cast<double>(resolver_.get_committed_version() - index.get_floor()),
             index.get_memory_bytes()};
   }
@@ -236,11 +281,12 @@ void run_pipeline(benchmark::State& state) {
   state.counters["transactions_per_s"] = decision_count / seconds;
   state.counters["lease_thread_ns"] = (last.lease_cpu_seconds - first.lease_cpu_seconds) * 1e9 / decision_count;
   state.counters["abort_ratio"] = 1 - commit_count / decision_count;
+  state.counters["reservations_per_s"] = (last.reservation_count - first.reservation_count) / seconds;
   state.counters["index_mib"] = static_cast<double>(last.index_bytes >> 20);
   state.counters["history_s"] = last.retained_version_count * seconds / commit_count;
 }
 
-BENCHMARK(run_pipeline)->ArgNames({"clients", "warmup_s"})->ArgsProduct({{4096, kActorCount}, {1, 30}})->Iterations(1);
+BENCHMARK(run_pipeline)->ArgNames({"clients", "warmup_s"})->ArgsProduct({{50'000, 2'000'000}, {2, 30}})->Iterations(1);
 
 }  // namespace
 }  // namespace tillerkv::bench
