@@ -1,8 +1,8 @@
 // The leader alone, on the threads that it has in a server: three that read, parse, validate and reply over loopback
 // TCP, one that deduplicates, checks conflicts and encodes log records, and one that sorts and merges the conflict
 // index. The log is omitted: a record counts as committed once it is encoded. Further threads stand for the nodes.
-// The traffic is that of actor hosts: `arcade` commits of sessions that an owner lease holds, each with a read of a group
-// row. A commit that conflicts is repeated with a reservation.
+// The traffic is that of actor hosts: `arcade` commits of sessions that an owner lease holds, each with a read of a
+// group row. A commit that conflicts is repeated with a reservation.
 #include <benchmark/benchmark.h>
 
 #include <ctime>
@@ -12,8 +12,8 @@
 #include "bench/arcade/action.h"
 #include "common/logging.h"
 #include "leader/pipeline/commit_pipeline.h"
-#include "leader/pipeline/peer_codec.h"
-#include "protocol/channel_hub.h"
+#include "leader/role/peer_service.h"
+#include "protocol/channel.h"
 #include "runtime/posix_host.h"
 
 namespace tillerkv::bench {
@@ -201,11 +201,12 @@ class Leader {
                  pipeline_.handle_commit();
                }),
         pipeline_(loop_, store_, store_, store_, options_, resolver_, commit_point_,
-                  [this](OriginId origin, PendingReply& reply) { channels_.send_output(origin, std::move(reply)); }),
-        channels_(host, loop_, options_.io_thread_count, Service::peer, {}, kIdleTimeout, Role::server,
-                  {.handle_open = [](ChannelId, const proto::Hello&) {},
-                   .handle_input = std::bind_front(&Leader::submit_request, this),
-                   .handle_close = [](ChannelId) {}}) {
+                  [this](OriginId origin, PendingReply& reply) { peers_.send_reply(origin, std::move(reply)); }),
+        peers_(host, loop_, {}, options_.io_thread_count,
+               {.handle_open = [] {},
+                .handle_close = [](ChannelId) {},
+                .handle_request = [this](const PeerService::Peer&,
+                                         PendingRequest&& pending) { pipeline_.submit_request(std::move(pending)); }}) {
     std::string buffer;
     resolver_.get_leases().finish_load();
     CHECK_EQ(resolver_.get_leases().open_lease({}, kBase.last_version, buffer).row.id(), kLeaseId);
@@ -226,12 +227,6 @@ class Leader {
   }
 
  private:
-  void submit_request(ChannelId id, PeerCodec::Input& input) {
-    auto& pending = std::get<PendingRequest>(input);
-    pending.origin = id;
-    pipeline_.submit_request(std::move(pending));
-  }
-
   Sample read_counters() const {
     timespec cpu_time{};
     ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
@@ -254,7 +249,7 @@ class Leader {
   CommitPoint commit_point_ = kBase.get_point();
   EncodingStore store_;
   CommitPipeline pipeline_;
-  ChannelHub<PeerCodec> channels_;
+  PeerService peers_;
 };
 
 // Arguments: the number of client IDs, and the seconds at full speed that precede the measurement and fill the history.

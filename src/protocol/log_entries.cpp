@@ -46,6 +46,11 @@ void EntryWriter::add_system_mutation(const Mutation& mutation) {
   append_string(bytes_, mutation.operand);
 }
 
+void EntryWriter::add_client_row(std::string_view client_id, std::string_view row) {
+  start_entry(kClientRow | static_cast<unsigned>(MutationType::set) << kTypeShift, client_id);
+  append_string(bytes_, row);
+}
+
 void EntryWriter::clear_entries() {
   bytes_.clear();
   version_ = 0;

@@ -54,6 +54,8 @@ class EntryWriter {
   // Encodes the packed `mutations` instead of `commit.writes`.
   void add_commit(CommitEntry commit, std::string_view mutations);
   void add_system_mutation(const Mutation& mutation);
+  // The same for the `set` of a client row.
+  void add_client_row(std::string_view client_id, std::string_view row);
 
   const std::string& get_bytes() const { return bytes_; }
   // Starts the next record.

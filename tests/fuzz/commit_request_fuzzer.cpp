@@ -1,7 +1,7 @@
 // The body of a commit request with arbitrary bytes. Whatever the leader accepts must survive another encoding, and
 // must yield a log record with exactly its mutations.
 #include "common/logging.h"
-#include "leader/pipeline/peer_codec.h"
+#include "leader/pipeline/request_decoder.h"
 #include "protocol/log_record.h"
 #include "tests/fuzz/fuzz_input.h"
 
@@ -32,9 +32,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FuzzedDataProvider input(data, size);
   const std::string encoded = consume_request(input);
   std::ignore = validate_commit_header(encoded, Role::read_write);
-  proto::Message message;
-  message.set_encoded_commit(encoded);
-  const std::optional<PeerCodec::Input> accepted = PeerCodec().decode_message(message).value();
+  const Result<PendingRequest> accepted = RequestDecoder().decode_request(encoded);
   if (!accepted) return 0;
   CommitDecoder first;
   CommitDecoder second;
@@ -42,7 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   CHECK(second.decode_request(encode_commit_request(first.get_request())).has_value());
   CHECK(first.get_request().reads() == second.get_request().reads());
   CHECK(first.get_request().mutations() == second.get_request().mutations());
-  const RequestView& request = std::get<PendingRequest>(*accepted).request;
+  const RequestView& request = *accepted->request;
   if (request.kind != proto::CommitRequest::COMMIT) return 0;
   EntryWriter writer;
   writer.add_commit({1, request.client_id, request.annotation, request.writes});

@@ -23,17 +23,21 @@ class ConflictIndex::Implementation {
       : step_work_(step_work),
         floor_(floor),
         max_memory_bytes_(max_memory_bytes),
-        runs_(max_memory_bytes / kBudgetFractionDivisor, std::move(executor)) {}
+        executor_(std::move(executor)),
+        runs_(max_memory_bytes / kBudgetFractionDivisor, executor_) {}
 
-  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) {
+  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version, HashedReads hashes) {
     // The budget is not enforced here, because the caller may have compared the floor already.
-    insert_backlog(backlog_.get_work());
+    if (has_backlog()) insert_backlog(backlog_.get_work());
     for (const auto& weak_check : checks_) {
       const CheckPointer check = weak_check.lock();
       if (check && check->is_complete() && check->get_reads().data() == reads.data() &&
           check->get_reads().size() == reads.size() && check->get_snapshot_version() == snapshot_version) {
         return check->get_conflict();
       }
+    }
+    if (!hashes.empty() && !cleared_ranges_.has_write_after(snapshot_version)) {
+      return search_hashed_reads(reads, snapshot_version, hashes);
     }
     return search_reads(reads, snapshot_version, std::numeric_limits<Work>::max());
   }
@@ -55,34 +59,28 @@ class ConflictIndex::Implementation {
     return check->is_complete();
   }
 
-  void prefetch_reads(std::string_view reads, Version snapshot_version) const {
-    if (!recent_writes_ || reads.size() > kMaxPrefetchedBytes) return;
-    const bool is_filtered = should_use_filter(recent_writes_->find_first_sequence(snapshot_version));
-    visit_read_ranges(reads, [&](const ReadRange& range) {
-      const std::optional<std::uint64_t> hash = conflict::hash_range(range);
-      if (!hash) return;
-      recent_writes_->prefetch_slot(*hash);
-      if (is_filtered) filter_->prefetch_block(*hash);
-    });
+  void prefetch_reads(HashedReads hashes, Version snapshot_version) const {
+    if (!recent_writes_) return;
+    for (const conflict::HashedRead& read : hashes) {
+      recent_writes_->prefetch_slot(read.hash);
+      if (snapshot_version < unfiltered_version_) filter_->prefetch_block(read.hash);
+    }
   }
 
-  void prefetch_writes(std::string_view mutations) const {
-    if (!recent_writes_ || mutations.size() > kMaxPrefetchedBytes) return;
-    visit_mutations(mutations, [this](const Mutation& mutation) { recent_writes_->prefetch_slots(mutation.key); });
+  void prefetch_writes(HashedWrites hashes) const {
+    if (!recent_writes_) return;
+    for (const conflict::HashedWrite& write : hashes) recent_writes_->prefetch_slots(write);
   }
 
-  void add_writes(std::string_view mutations, Version version) {
-    const Work work_limit = work_ + step_work_;
-    const Work old_backlog_work = backlog_.get_work();
-    visit_mutations(mutations, [&](const Mutation& mutation) {
-      if (mutation.type == MutationType::clear_range && mutation.key >= mutation.operand) return;
-      if (work_ < work_limit && backlog_.is_empty()) return insert_write(mutation, version);
-      backlog_.push_write(mutation, version);
-    });
-    if (old_backlog_work > 0) {
-      // Small writes shorten the backlog. Large ones lengthen it, up to its limit.
-      const Work added_work = backlog_.get_work() - old_backlog_work;
-      insert_backlog(std::max(std::min(2 * added_work, step_work_), backlog_.get_work() - kMaxBacklogWork));
+  void add_writes(std::string_view mutations, Version version, HashedWrites hashes) {
+    if (!hashes.empty() && backlog_.is_empty() && checks_.empty()) {
+      for (const conflict::HashedWrite& write : hashes) {
+        const std::string_view key(&mutations[write.key_offset], write.key_size);
+        work_ += conflict::estimate_insertion({MutationType::set, key, {}});
+        add_key(key, write, version);
+      }
+    } else {
+      add_packed_writes(mutations, version);
     }
     prune_cleared_ranges();
     enforce_budget();
@@ -110,8 +108,9 @@ class ConflictIndex::Implementation {
   static constexpr std::size_t kFilterBudgetDivisor = 32;
   // The chains of a snapshot within this fraction of the ring are cheaper than the filter.
   static constexpr std::size_t kUnfilteredRingDivisor = 16;
-  // The prefetched lines of a longer list would evict each other.
-  static constexpr std::size_t kMaxPrefetchedBytes = 4096;
+  // A quarter of the largest ring. With more segments waiting for the filter, the executor lags.
+  static constexpr std::size_t kMaxQueuedSegmentCount = 32;
+  static constexpr Work kHashedReadWork = 10;
   // A clear_range adds at most two intervals.
   static constexpr int kPrunedIntervalsPerStep = 3;
   // More than the writes of any one valid request.
@@ -120,34 +119,53 @@ class ConflictIndex::Implementation {
   // Stops, with an incomplete answer, once work_ reaches `work_limit`.
   std::optional<Conflict> search_reads(std::string_view reads, Version snapshot_version, Work work_limit) {
     if (snapshot_version >= last_version_) return std::nullopt;
-    const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
-    const bool is_filtered = should_use_filter(first_sequence);
     for (ByteReader reader(reads); !reader.is_at_end() && work_ < work_limit;) {
       const ReadRange range{reader.read_string(), reader.read_string()};
-      work_ += 4 * conflict::estimate_comparison(range);
-      if (!range.end.empty() && range.begin >= range.end) continue;
-      if (const Version version = find_write(range, snapshot_version, first_sequence, is_filtered)) {
-        return Conflict{range, version};
-      }
+      if (const Version version = find_write(range, snapshot_version)) return Conflict{range, version};
     }
     return std::nullopt;
   }
 
-  bool should_use_filter(RecentWrites::Sequence first_sequence) const {
-    return filter_ && first_sequence + recent_writes_->get_capacity() / kUnfilteredRingDivisor <
-                          recent_writes_->get_segment_sequence();
+  // Parses and searches only the reads that their hashes do not prove unwritten. Ignores the cleared ranges.
+  std::optional<Conflict> search_hashed_reads(std::string_view reads, Version snapshot_version, HashedReads hashes) {
+    if (snapshot_version >= last_version_) return std::nullopt;
+    const std::optional<RecentWrites::Sequence> filter_end = find_filter_end(snapshot_version);
+    const bool is_covered = filter_end || snapshot_version >= recent_writes_->get_floor();
+    const auto first_sequence = filter_end ? *filter_end : recent_writes_->find_first_sequence(snapshot_version);
+    work_ += kHashedReadWork * std::ssize(hashes);
+    for (const conflict::HashedRead& read : hashes) {
+      if (is_covered && read.hash != conflict::kInitialHash &&
+          !recent_writes_->may_have_write(read.hash, first_sequence) &&
+          !(filter_end && filter_->may_have_write(read.hash, snapshot_version))) {
+        continue;
+      }
+      ByteReader reader(reads.substr(read.offset));
+      const ReadRange range{reader.read_string(), reader.read_string()};
+      if (const Version version = find_write(range, snapshot_version)) return Conflict{range, version};
+    }
+    return std::nullopt;
   }
 
-  Version find_write(const ReadRange& range, Version snapshot_version, RecentWrites::Sequence first_sequence,
-                     bool is_filtered) {
+  // If the filter should answer for `snapshot_version`, returns the sequence from which the ring has the writes that
+  // the filter lacks.
+  std::optional<RecentWrites::Sequence> find_filter_end(Version snapshot_version) const {
+    if (snapshot_version >= unfiltered_version_) return std::nullopt;
+    const RecentWrites::Sequence sequence = filter_->get_end_sequence();
+    return sequence >= recent_writes_->get_oldest_sequence() ? std::optional(sequence) : std::nullopt;
+  }
+
+  Version find_write(const ReadRange& range, Version snapshot_version) {
+    work_ += 4 * conflict::estimate_comparison(range);
+    if (!range.end.empty() && range.begin >= range.end) return 0;
     if (cleared_ranges_.has_write_after(snapshot_version)) work_ += conflict::estimate_search(range) / 2;
     if (const Version version = cleared_ranges_.find_write(range.begin, snapshot_version)) return version;
-    if (const auto hash = is_filtered ? conflict::hash_range(range) : std::nullopt;
+    const std::optional<RecentWrites::Sequence> filter_end = find_filter_end(snapshot_version);
+    if (const auto hash = filter_end ? conflict::hash_range(range) : std::nullopt;
         hash && !filter_->may_have_write(*hash, snapshot_version)) {
-      first_sequence = recent_writes_->get_segment_sequence();
-      const auto version = recent_writes_->search_chain(range, snapshot_version, first_sequence, work_);
-      return version ? *version : recent_writes_->scan_segment(range, snapshot_version, first_sequence, work_);
+      if (const auto version = recent_writes_->search_chain(range, snapshot_version, *filter_end, work_))
+        return *version;
     }
+    const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
     if (const auto version = recent_writes_->search_chain(range, snapshot_version, first_sequence, work_)) {
       if (*version != 0 || snapshot_version >= recent_writes_->get_floor()) return *version;
       count_probe("conflict_check_of_old_snapshot");
@@ -155,6 +173,21 @@ class ConflictIndex::Implementation {
     }
     if (const Version version = runs_.find_write(range, snapshot_version, last_version_, work_)) return version;
     return recent_writes_->scan_segment(range, snapshot_version, first_sequence, work_);
+  }
+
+  void add_packed_writes(std::string_view mutations, Version version) {
+    const Work work_limit = work_ + step_work_;
+    const Work old_backlog_work = backlog_.get_work();
+    visit_mutations(mutations, [&](const Mutation& mutation) {
+      if (mutation.type == MutationType::clear_range && mutation.key >= mutation.operand) return;
+      if (work_ < work_limit && backlog_.is_empty()) return insert_write(mutation, version);
+      backlog_.push_write(mutation, version);
+    });
+    if (old_backlog_work > 0) {
+      // Small writes shorten the backlog. Large ones lengthen it, up to its limit.
+      const Work added_work = backlog_.get_work() - old_backlog_work;
+      insert_backlog(std::max(std::min(2 * added_work, step_work_), backlog_.get_work() - kMaxBacklogWork));
+    }
   }
 
   void register_check(const CheckPointer& check) {
@@ -182,7 +215,7 @@ class ConflictIndex::Implementation {
       cleared_ranges_.add_range(mutation.key, mutation.operand, version);
       prune_cleared_ranges();
     }
-    add_key(mutation.key, version);
+    add_key(mutation.key, conflict::hash_write(mutation.key), version);
   }
 
   void report_write(const ReadRange& written, Version version) {
@@ -193,13 +226,13 @@ class ConflictIndex::Implementation {
     });
   }
 
-  void add_key(std::string_view key, Version version) {
+  void add_key(std::string_view key, const conflict::HashedWrite& write, Version version) {
     if (!recent_writes_) {
       next_ring_buffer_.emplace(RecentWrites::kMinCapacity * RecentWrites::kBytesPerEntry);
       grow_ring();
     }
     if (!recent_writes_->has_space(key.size(), version)) seal_segment();
-    recent_writes_->add_write(key, version);
+    recent_writes_->add_write(key, write, version);
     last_version_ = version;
     runs_.advance_merges(key.size());
   }
@@ -208,14 +241,24 @@ class ConflictIndex::Implementation {
     // Two, because a run of the last level may be as small as a segment's.
     runs_.remove_expired_run(floor_);
     runs_.remove_expired_run(floor_);
-    conflict::UnsortedRun segment = recent_writes_->copy_segment();
-    if (filter_) filter_->add_writes(segment);
-    runs_.add_run(std::move(segment));
+    const auto segment = std::make_shared<const conflict::UnsortedRun>(recent_writes_->copy_segment());
     if (recent_writes_->is_in_last_segment() && next_ring_buffer_) {
       grow_ring();
     } else {
       recent_writes_->start_segment();
+      if (filter_) update_filter(segment);
     }
+    runs_.add_run(segment);
+  }
+
+  void update_filter(std::shared_ptr<const conflict::UnsortedRun> segment) {
+    unfiltered_version_ = recent_writes_->get_earlier_version(recent_writes_->get_capacity() / kUnfilteredRingDivisor);
+    const std::size_t queued_count = filter_->queue_segment(std::move(segment), recent_writes_->get_segment_sequence());
+    if (!executor_ || queued_count > kMaxQueuedSegmentCount) filter_->add_queued_segment();
+    if (!executor_ || queued_count > 1) return;
+    executor_([weak_filter = std::weak_ptr(filter_)] {
+      for (const auto filter = weak_filter.lock(); filter && filter->add_queued_segment();) continue;
+    });
   }
 
   // The ring grows with use, so that a small index is cheap. The runs hold all of the previous ring's writes.
@@ -227,8 +270,9 @@ class ConflictIndex::Implementation {
     if (next_capacity <= RecentWrites::kMaxCapacity && next_bytes <= max_memory_bytes_ / kBudgetFractionDivisor) {
       next_ring_buffer_.emplace(next_bytes);
     } else {
-      filter_.emplace(std::clamp(std::bit_floor(max_memory_bytes_ / kFilterBudgetDivisor),
-                                 conflict::WriteFilter::kMinBytes, conflict::WriteFilter::kMaxBytes));
+      filter_ = std::make_shared<conflict::WriteFilter>(
+          std::clamp(std::bit_floor(max_memory_bytes_ / kFilterBudgetDivisor), conflict::WriteFilter::kMinBytes,
+                     conflict::WriteFilter::kMaxBytes));
     }
   }
 
@@ -264,7 +308,9 @@ class ConflictIndex::Implementation {
   // Created by the first write.
   std::optional<RecentWrites> recent_writes_;
   std::optional<conflict::Buffer> next_ring_buffer_;
-  std::optional<conflict::WriteFilter> filter_;  // Created with the largest ring.
+  std::shared_ptr<conflict::WriteFilter> filter_;  // Created with the largest ring.
+  Version unfiltered_version_ = 0;                 // Older snapshots use the filter. 0 without one.
+  Executor executor_;
   conflict::RunHistory runs_;
   conflict::ClearedRanges cleared_ranges_;
   conflict::WriteBacklog backlog_{step_work_ / 8};
@@ -277,19 +323,19 @@ ConflictIndex::ConflictIndex(Version floor, std::size_t max_memory_bytes, Execut
 
 ConflictIndex::~ConflictIndex() = default;
 
-std::optional<ConflictIndex::Conflict> ConflictIndex::find_conflict(std::string_view reads,
-                                                                    Version snapshot_version) const {
-  return implementation_->find_conflict(reads, snapshot_version);
+std::optional<ConflictIndex::Conflict> ConflictIndex::find_conflict(std::string_view reads, Version snapshot_version,
+                                                                    HashedReads hashes) const {
+  return implementation_->find_conflict(reads, snapshot_version, hashes);
 }
 
-void ConflictIndex::prefetch_reads(std::string_view reads, Version snapshot_version) const {
-  implementation_->prefetch_reads(reads, snapshot_version);
+void ConflictIndex::prefetch_reads(HashedReads hashes, Version snapshot_version) const {
+  implementation_->prefetch_reads(hashes, snapshot_version);
 }
 
-void ConflictIndex::prefetch_writes(std::string_view mutations) const { implementation_->prefetch_writes(mutations); }
+void ConflictIndex::prefetch_writes(HashedWrites hashes) const { implementation_->prefetch_writes(hashes); }
 
-void ConflictIndex::add_writes(std::string_view mutations, Version version) {
-  implementation_->add_writes(mutations, version);
+void ConflictIndex::add_writes(std::string_view mutations, Version version, HashedWrites hashes) {
+  implementation_->add_writes(mutations, version, hashes);
 }
 
 bool ConflictIndex::has_backlog() const { return implementation_->has_backlog(); }

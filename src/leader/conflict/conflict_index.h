@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "leader/conflict/executor.h"
+#include "leader/conflict/hashed_keys.h"
 #include "leader/conflict/read_check.h"
 #include "protocol/operations.h"
 #include "tillerkv/error.h"
@@ -17,10 +18,12 @@ namespace tillerkv {
 class ConflictIndex {
  public:
   using Conflict = conflict::Conflict;
+  using HashedReads = std::span<const conflict::HashedRead>;
+  using HashedWrites = std::span<const conflict::HashedWrite>;
   using CheckPointer = std::shared_ptr<conflict::ReadCheck>;
 
   // The index will hold every write after `floor`. It raises its floor to stay within `max_memory_bytes`.
-  // It may use 136 KiB with any budget. `executor` sorts and merges old writes; no call waits for it.
+  // It may use 136 KiB with any budget. `executor` sorts, merges and filters old writes.
   ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor = {},
                 conflict::Work step_work = conflict::kDefaultStepWork);
   ~ConflictIndex();
@@ -28,13 +31,15 @@ class ConflictIndex {
   // Returns one of the packed `reads` that was written after `snapshot_version`.
   // The answer is incomplete if snapshot_version < get_floor().
   // It first inserts the backlog. It is immediate while a complete check of the same address and snapshot exists.
-  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const;
+  // `hashes` is empty, or has each of the reads.
+  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version,
+                                        HashedReads hashes = {}) const;
   // Start to load what find_conflict and add_writes need for the same arguments.
-  void prefetch_reads(std::string_view reads, Version snapshot_version) const;
-  void prefetch_writes(std::string_view mutations) const;
+  void prefetch_reads(HashedReads hashes, Version snapshot_version) const;
+  void prefetch_writes(HashedWrites hashes) const;
   // Records the packed `mutations`, and does a bounded step of pruning. `version` must not decrease.
-  // Writes that exceed one step go into the backlog.
-  void add_writes(std::string_view mutations, Version version);
+  // Writes that exceed one step go into the backlog. `hashes` is empty, or has each of the mutations.
+  void add_writes(std::string_view mutations, Version version, HashedWrites hashes = {});
   // Allows the writes through `version` to be pruned.
   void raise_floor(Version version);
 

@@ -41,12 +41,7 @@ RecentWrites::RecentWrites(Buffer buffer, Version last_version)
   std::ranges::fill(slots_, 0);
 }
 
-void RecentWrites::prefetch_slots(std::string_view key) const {
-  const auto prefetch_slot = [this](std::size_t, std::uint64_t hash) { __builtin_prefetch(&get_slot(hash)); };
-  prefetch_slot(0, hash_key(key, prefetch_slot));
-}
-
-void RecentWrites::add_write(std::string_view key, Version version) {
+void RecentWrites::add_write(std::string_view key, const HashedWrite& write, Version version) {
   CHECK_LE(key.size(), kMaxIndexedKeyBytes);
   CHECK_LE(last_version_, version);
   const auto sequence = static_cast<std::uint32_t>(next_sequence_);
@@ -67,9 +62,10 @@ void RecentWrites::add_write(std::string_view key, Version version) {
   const auto link_entry = [&](std::size_t link_index, std::uint64_t hash) {
     entry.links[link_index] = std::exchange(get_slot(hash), sequence * kLinkCount + link_index);
   };
-  const std::uint64_t hash = hash_key(key, link_entry);
-  link_entry(0, hash);
-  entry.key_tag = make_tag(hash);
+  std::size_t word_count = 0;
+  for (const std::uint32_t hash : write.get_prefix_hashes()) link_entry(++word_count, hash);
+  link_entry(0, write.hash);
+  entry.key_tag = make_tag(write.hash);
 }
 
 UnsortedRun RecentWrites::copy_segment() const {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "leader/conflict/key_hash.h"
+#include "leader/conflict/hashed_keys.h"
 #include "leader/conflict/unsorted_run.h"
 
 namespace tillerkv::conflict {
@@ -32,10 +32,13 @@ class RecentWrites {
             version - get_entry(segment_sequence_).version <= kMaxRunSpan);
   }
   // Let the cache misses of several calls to add_write and to search_chain overlap. `hash` is from hash_range.
-  void prefetch_slots(std::string_view key) const;
+  void prefetch_slots(const HashedWrite& write) const {
+    prefetch_slot(write.hash);
+    for (const std::uint32_t hash : write.get_prefix_hashes()) prefetch_slot(hash);
+  }
   void prefetch_slot(std::uint64_t hash) const { __builtin_prefetch(&get_slot(hash)); }
-  // Requires has_space.
-  void add_write(std::string_view key, Version version);
+  // Requires has_space. `write` is the result of hash_write for `key`.
+  void add_write(std::string_view key, const HashedWrite& write, Version version);
 
   bool is_segment_empty() const { return next_sequence_ == segment_sequence_; }
   Sequence get_segment_sequence() const { return segment_sequence_; }
@@ -47,8 +50,18 @@ class RecentWrites {
 
   // The ring holds every write after this version.
   Version get_floor() const { return floor_; }
+  Sequence get_oldest_sequence() const { return oldest_sequence_; }
+  // Returns the last version of the segment that ended about `entry_count` entries before the current one, or 0.
+  Version get_earlier_version(std::size_t entry_count) const {
+    return segment_versions_[(segment_sequence_ - entry_count - 1) % capacity_ / segment_size_];
+  }
   // Returns a lower bound for the sequences of the ring's writes after `snapshot_version`.
   Sequence find_first_sequence(Version snapshot_version) const;
+  // If false, no write from `first_sequence` on has `hash`, which is from hash_range.
+  bool may_have_write(std::uint64_t hash, Sequence first_sequence) const {
+    return get_slot(hash) - static_cast<Link>(first_sequence * kLinkCount) <
+           (next_sequence_ - first_sequence) * kLinkCount;
+  }
   // Searches the whole ring. Returns a version above `snapshot_version` at which a key of `range` was written, 0 if
   // there is none, or std::nullopt if the range has no chain or its chain is too long.
   std::optional<Version> search_chain(const ReadRange& range, Version snapshot_version, Sequence first_sequence,

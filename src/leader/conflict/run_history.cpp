@@ -22,8 +22,8 @@ std::size_t count_input_bytes(const MergeJob& merge) {
 
 }  // namespace
 
-void RunHistory::add_run(UnsortedRun run) {
-  memory_bytes_ += run.get_memory_bytes();
+void RunHistory::add_run(std::shared_ptr<const UnsortedRun> run) {
+  memory_bytes_ += run->get_memory_bytes();
   const auto& sort = sorts_.emplace_back(std::make_shared<SortJob>(pool_, std::move(run)));
   if (!runner_.try_start_job(sort)) sort->advance_job(0);
   collect_sorted_runs();

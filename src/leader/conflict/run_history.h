@@ -18,7 +18,7 @@ class RunHistory {
   RunHistory(std::size_t max_merge_bytes, Executor executor)
       : max_merge_bytes_(max_merge_bytes), runner_(std::move(executor)) {}
 
-  void add_run(UnsortedRun run);
+  void add_run(std::shared_ptr<const UnsortedRun> run);
   // Lets the merges keep up with one more write.
   void advance_merges(std::size_t key_size) {
     pending_work_ += MergeJob::Merger::kEntryWork + static_cast<std::int64_t>(key_size);

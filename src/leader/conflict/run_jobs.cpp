@@ -5,7 +5,7 @@ namespace {
 
 // About 3,000 entries, or 0.1 ms. A sort waits for one step of each merge.
 constexpr std::int64_t kBackgroundStepWork = 256 << 10;
-constexpr std::size_t kMaxTaskCount = 64;
+constexpr std::size_t kMaxTaskCount = 60;
 
 }  // namespace
 

@@ -31,14 +31,15 @@ class RunJob {
 
 class SortJob final : public RunJob {
  public:
-  SortJob(std::shared_ptr<PagePool> pool, UnsortedRun input) : pool_(std::move(pool)), input_(std::move(input)) {}
-  const UnsortedRun& get_input() const { return input_; }
+  SortJob(std::shared_ptr<PagePool> pool, std::shared_ptr<const UnsortedRun> input)
+      : pool_(std::move(pool)), input_(std::move(input)) {}
+  const UnsortedRun& get_input() const { return *input_; }
 
  private:
-  RunPointer run_step(std::int64_t /*work*/) override { return input_.sort_writes(pool_); }
+  RunPointer run_step(std::int64_t /*work*/) override { return input_->sort_writes(pool_); }
 
   std::shared_ptr<PagePool> pool_;
-  UnsortedRun input_;
+  std::shared_ptr<const UnsortedRun> input_;
 };
 
 class MergeJob final : public RunJob {

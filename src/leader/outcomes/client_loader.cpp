@@ -34,7 +34,7 @@ ClientLoader::ClientLoader(EventLoop& loop, RowReader& rows, Resolver& resolver,
 
 bool ClientLoader::try_hold_request(PendingRequest& pending) {
   if (clients_.empty()) return false;
-  const auto entry = clients_.find(std::string(pending.request.client_id));
+  const auto entry = clients_.find(std::string(pending.request->client_id));
   if (entry == clients_.end()) return false;
   pending.unshare_storage();
   entry->second.requests.push_back(std::move(pending));
@@ -43,8 +43,8 @@ bool ClientLoader::try_hold_request(PendingRequest& pending) {
 
 void ClientLoader::load_client(PendingRequest pending, const Resolver::MissingRows& missing) {
   count_probe("client_cache_missed");
-  LoadedClient& client = clients_[std::string(pending.request.client_id)];
-  client.client_id = pending.request.client_id;
+  LoadedClient& client = clients_[std::string(pending.request->client_id)];
+  client.client_id = pending.request->client_id;
   pending.unshare_storage();
   client.requests.push_back(std::move(pending));
   if (missing.entry) {
@@ -139,7 +139,7 @@ void ClientLoader::read_overflow_rows(const LoadedClient& client) {
   count_probe("overflow_row_read");
   std::map<std::uint64_t, KeyRange> ranges;
   for (const PendingRequest& pending : client.requests) {
-    const RequestView& request = pending.request;
+    const RequestView& request = *pending.request;
     if (request.kind != proto::CommitRequest::COMMIT && request.kind != proto::CommitRequest::GET_OUTCOME) continue;
     ranges.emplace(request.sequence, OutcomeSet::get_overflow_range(client.client_id, request.sequence));
     if (ranges.size() == kSequencesPerLoad) break;

@@ -55,7 +55,8 @@ void ClientPreloader::cache_rows() {
   std::string_view key;
   while (!reader.is_at_end() && rows.size() < kRowsPerStep) {
     key = reader.read_string();
-    cache_.prefetch_index(rows.emplace_back(key.substr(kClientRecordPrefix.size()), reader.read_string()).first);
+    rows.emplace_back(key.substr(kClientRecordPrefix.size()), reader.read_string());
+    cache_.prefetch_index(hash_client_id(rows.back().first));
   }
   for (const auto& [client_id, row] : rows) cache_.preload_row(client_id, row);
   uncached_rows_ = reader.get_remaining();

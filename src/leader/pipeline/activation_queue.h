@@ -13,7 +13,9 @@ class ActivationQueue {
  public:
   // Takes `pending` and returns true if it is such a request.
   bool try_hold_request(PendingRequest& pending) {
-    const Activation activation = classify_activation(pending.request.kind, pending.request.generation != 0);
+    const Activation activation = pending.is_commit
+                                      ? Activation::none
+                                      : classify_activation(pending.request->kind, pending.request->generation != 0);
     if (activation == Activation::none) {
       batches_since_commit_ = 0;
       return false;
@@ -65,7 +67,7 @@ class ActivationQueue {
   // Returns whether the next group precedes `pending`.
   bool count_decision(const PendingRequest& pending) {
     if (!is_overdue_) return ++decision_count_ >= kShareDivisor * kGroupSize;
-    decision_count_ += 1 + static_cast<std::ptrdiff_t>(pending.count_bytes() / kOpeningBytes);
+    decision_count_ += 1 + static_cast<std::ptrdiff_t>(pending.byte_count / kOpeningBytes);
     return decision_count_ >= 2 * kGroupSize;
   }
 

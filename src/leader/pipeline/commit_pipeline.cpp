@@ -86,6 +86,11 @@ void CommitPipeline::advance_contact_clock(const ContactClock::Step& step) {
   if (lease_expiry_.has_expired_leases()) schedule_batch();
 }
 
+void CommitPipeline::update_restore_refusal() {
+  const RestoreState state = administration_.get_restore_state();
+  restore_refusal_ = state.refuses_commits() ? std::optional(state.make_refusal()) : std::nullopt;
+}
+
 void CommitPipeline::record_publications() {
   // The import that replaces the system rows would undo these.
   if (resolver_.find_blocked_system_rows()) return;
@@ -109,23 +114,35 @@ void CommitPipeline::end_expired_leases() {
   }
 }
 
-void CommitPipeline::submit_request(PendingRequest&& pending) {
-  if (pending.request.kind == Request::RENEW_LEASE) {
-    if (pending.request.id == 0) return lease_expiry_.repeat_renewal(pending.request.ownership->token());
-    lease_expiry_.renew_lease(pending.request.ownership->token(), loop_.get_time(),
-                              pending.request.ownership->send_time_us());
+bool CommitPipeline::try_handle_at_once(PendingRequest& pending) {
+  const RequestView& request = *pending.request;
+  if (request.kind == Request::RENEW_LEASE && request.id == 0) {
+    lease_expiry_.repeat_renewal(request.ownership->token());
+    return true;
+  }
+  if (request.kind == Request::RENEW_LEASE) {
+    lease_expiry_.renew_lease(request.ownership->token(), loop_.get_time(), request.ownership->send_time_us());
     // The client looks for other paths only while it gets no reply, so a deposed leader must send none.
-    validations_.emplace_back(log_.confirm_lease(), HeldReply{pending.origin, {.id = pending.request.id}});
-    return;
+    validations_.emplace_back(log_.confirm_lease(), HeldReply{pending.origin, {.id = request.id}});
+    return true;
+  }
+  if (is_plain_validation(request) && !read_checks_.should_hold_request(pending)) {
+    validate_reads(pending);
+  } else if (request.admin != nullptr && precedes_batch(*request.admin) &&
+             membership_requests_.size() < kMaxMembershipRequestCount) {
+    membership_requests_.push_back(std::move(pending));
+    schedule_batch();
+  } else {
+    return false;
   }
   ++request_count_;
-  const bool is_validation = is_plain_validation(pending.request);
-  if (is_validation && !read_checks_.should_hold_request(pending)) return validate_reads(pending);
-  if (pending.request.admin != nullptr && precedes_batch(*pending.request.admin) &&
-      membership_requests_.size() < kMaxMembershipRequestCount) {
-    membership_requests_.push_back(std::move(pending));
-    return schedule_batch();
-  }
+  return true;
+}
+
+void CommitPipeline::submit_request(PendingRequest&& pending) {
+  if (!pending.is_commit && try_handle_at_once(pending)) return;
+  ++request_count_;
+  const bool is_validation = !pending.is_commit && is_plain_validation(*pending.request);
   if (waiting_count_ >= std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
       waiting_bytes_ >= std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes)) {
     count_probe("leader_queue_full");
@@ -133,7 +150,7 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   }
   if (is_latency_sample(request_count_)) pending.arrival_time = loop_.get_time();
   ++waiting_count_;
-  waiting_bytes_ += pending.count_bytes();
+  waiting_bytes_ += pending.byte_count;
   if (is_validation) return read_checks_.hold_request(std::move(pending));
   if (!activations_.try_hold_request(pending)) queue_.push_back(std::move(pending));
   schedule_batch();
@@ -145,20 +162,20 @@ void CommitPipeline::refuse_request(const PendingRequest& pending, Duration retr
       format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_, waiting_bytes_),
       *reply.mutable_error());
   reply.mutable_error()->set_retry_delay_ms(to_milliseconds(retry_delay));
-  HeldReply held{pending.origin, make_pending_reply(pending.request, reply)};
+  HeldReply held{pending.origin, make_pending_reply(*pending.request, reply)};
   release_reply(held);
 }
 
 void CommitPipeline::release_checked_requests(std::vector<PendingRequest>& requests) {
   for (PendingRequest& pending : std::views::reverse(requests)) {
-    if (!is_plain_validation(pending.request)) {
+    if (!is_plain_validation(*pending.request)) {
       queue_.push_front(std::move(pending));
       schedule_batch();
     } else if (read_checks_.should_hold_request(pending)) {
       read_checks_.hold_request(std::move(pending));
     } else {
       --waiting_count_;
-      waiting_bytes_ -= pending.count_bytes();
+      waiting_bytes_ -= pending.byte_count;
       validate_reads(pending);
     }
   }
@@ -167,14 +184,14 @@ void CommitPipeline::release_checked_requests(std::vector<PendingRequest>& reque
 void CommitPipeline::validate_reads(const PendingRequest& pending) {
   const std::uint64_t round = log_.confirm_lease();
   proto::CommitReply reply;
-  if (pending.request.reservation_token != 0) update_reservations(pending, reply);
+  if (pending.request->reservation_token != 0) update_reservations(pending, reply);
   if (const RestoreState restore = administration_.get_restore_state(); restore.refuses_commits()) {
     encode_error(restore.make_refusal(), *reply.mutable_error());
-  } else if (resolver_.check_reads(pending.request, reply)) {
+  } else if (resolver_.check_reads(*pending.request, reply)) {
     reply.set_version(resolver_.get_committed_version());
-    if (pending.request.needs_history) administration_.describe_history(*reply.mutable_history());
+    if (pending.request->needs_history) administration_.describe_history(*reply.mutable_history());
   }
-  validations_.emplace_back(round, HeldReply{pending.origin, make_pending_reply(pending.request, reply)});
+  validations_.emplace_back(round, HeldReply{pending.origin, make_pending_reply(*pending.request, reply)});
   if (!is_safeguard_enabled("read_only_confirmation")) {
     validations_.back().round = 0;
     schedule_batch();
@@ -207,11 +224,12 @@ void CommitPipeline::form_batches() {
     for (; !membership_requests_.empty(); membership_requests_.pop_front()) {
       const auto& pending = membership_requests_.front();
       proto::CommitReply reply;
-      pending.request.admin->has_import_step() ? execute_import_step(pending.request, reply)
-                                               : execute_admin(pending.request, reply);
-      replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
+      pending.request->admin->has_import_step() ? execute_import_step(*pending.request, reply)
+                                                : execute_admin(*pending.request, reply);
+      replies.emplace_back(pending.origin, make_pending_reply(*pending.request, reply));
     }
     resolver_.set_blocked_ranges(administration_.get_blocked_ranges());
+    update_restore_refusal();
     record_publications();
     end_expired_leases();
     batch_start_time_ = loop_.get_time();
@@ -223,7 +241,7 @@ void CommitPipeline::form_batches() {
       has_more = decide_next_request(replies);
       if (index.has_backlog() || index.get_total_work() >= work_limit) break;
     }
-    decided_storage_.clear();
+    decided_requests_.clear();
 
     if (std::exchange(needs_batch_, false) || resolver_.get_batch_bytes() > 0) {
       const Instant now = loop_.get_time();
@@ -266,14 +284,15 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   prefetcher_.prefetch_requests();
   PendingRequest pending = std::move(queue_.front());
   queue_.pop_front();
-  const RequestView& request = pending.request;
+  const RequestView& request = *pending.request;
   const bool has_outcomes = loaded_client_.outcomes && request.client_id == loaded_client_.client_id;
 
   proto::CommitReply reply;
   if (request.kind == Request::ADMIN) {
     execute_admin(request, reply);
-  } else if (const RestoreState restore = administration_.get_restore_state(); restore.refuses_commits()) {
-    encode_error(restore.make_refusal(), *reply.mutable_error());
+    update_restore_refusal();
+  } else if (restore_refusal_) {
+    encode_error(*restore_refusal_, *reply.mutable_error());
   } else if (try_hold_request(pending)) {
     return true;
   } else if (auto missing =
@@ -288,7 +307,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
 
   if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);
   --waiting_count_;
-  waiting_bytes_ -= pending.count_bytes();
+  waiting_bytes_ -= pending.byte_count;
   if (request.kind == Request::COMMIT) count_outcome(reply);
   if (request.reservation_token != 0 || pending.has_bypassed_reservation) update_reservations(pending, reply);
   if (request.kind == Request::VALIDATE && !reply.has_error()) {
@@ -296,7 +315,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   } else {
     replies.emplace_back(pending.origin, make_pending_reply(request, reply));
   }
-  decided_storage_.push_back(std::move(pending.storage));
+  decided_requests_.push_back(std::move(pending.request));
   return true;
 }
 
@@ -308,7 +327,7 @@ bool CommitPipeline::try_hold_request(PendingRequest& pending) {
     expire_reservations();
     return true;
   }
-  if (!read_checks_.holds_client(pending.request.client_id)) {
+  if (!read_checks_.holds_client(pending.request->client_id)) {
     if (loader_.try_hold_request(pending)) return true;
     if (!reservations_.is_empty() && reservations_.try_hold_request(pending, batch_start_time_)) {
       expire_reservations();
@@ -378,7 +397,7 @@ void CommitPipeline::end_orphaned_reservations(absl::FunctionRef<bool(OriginId)>
 void CommitPipeline::expire_reservations() {
   for (const auto& [pending, retry_delay] : reservations_.take_refusals()) {
     --waiting_count_;
-    waiting_bytes_ -= pending.count_bytes();
+    waiting_bytes_ -= pending.byte_count;
     refuse_request(pending, std::max(retry_delay, kOverloadRetryDelay));
   }
   const Instant now = loop_.get_time();

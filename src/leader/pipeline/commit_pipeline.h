@@ -70,10 +70,13 @@ class CommitPipeline {
     HeldReply held;
   };
 
+  // Takes `pending`, which is no commit, and returns true unless it belongs into queue_ or the read checks.
+  bool try_handle_at_once(PendingRequest& pending);
   void schedule_batch();
   void form_batches();
   bool can_form_batch() const;
   void advance_history_time();
+  void update_restore_refusal();
   void record_publications();
   void end_expired_leases();
   // Returns false if no request is waiting.
@@ -124,9 +127,10 @@ class CommitPipeline {
   ReadCheckQueue read_checks_{loop_, resolver_, options_,
                               std::bind_front(&CommitPipeline::release_checked_requests, this)};
   Instant batch_start_time_;
+  std::optional<Error> restore_refusal_;  // For the open batch.
   // Released after the open batch. An atomic decrement after each decision would wait for the cache misses of its
   // stores.
-  std::vector<std::shared_ptr<const void>> decided_storage_;
+  std::vector<std::shared_ptr<RequestView>> decided_requests_;
   std::deque<Batch> batches_;
   AppendWindow append_window_;
   std::deque<Validation> validations_;

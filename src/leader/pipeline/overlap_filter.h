@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "leader/conflict/key_hash.h"
+#include "leader/conflict/hashed_keys.h"
 
 namespace tillerkv {
 
@@ -22,6 +22,19 @@ class OverlapFilter {
         range, [&](std::uint64_t shorter_hash) { has_wider_range |= shared_prefixes_.may_contain_hash(shorter_hash); });
     return has_wider_range || shared_prefixes_.may_contain_hash(hash) || shorter_prefixes_.may_contain_hash(hash);
   }
+
+  // The same for the key of `write`.
+  bool may_overlap(const conflict::HashedWrite& write) const {
+    std::uint64_t hash = conflict::kInitialHash;
+    bool has_range = shared_prefixes_.may_contain_hash(hash);
+    for (const std::uint32_t prefix_hash : write.get_prefix_hashes()) {
+      has_range |= shared_prefixes_.may_contain_hash(hash = prefix_hash);
+    }
+    return has_range || shorter_prefixes_.may_contain_hash(hash);
+  }
+
+  // The same for the range of `read`, if it contains a key for which may_overlap is false.
+  bool may_overlap(const conflict::HashedRead& read) const { return shorter_prefixes_.may_contain_hash(read.hash); }
 
  private:
   // A lookup reads only one bit for each counter, so that its memory stays in the first-level cache.

@@ -12,13 +12,54 @@ namespace {
 constexpr std::size_t kBlockBytes = (std::size_t{14} << 10) - 64;
 constexpr std::size_t kMaxPackedBytes = kBlockBytes / 4;
 
-// Copies the byte strings of `request` to `target`, and points `request` to them.
-void relocate_fields(RequestView& request, char* target) {
-  for (std::string_view* field : {&request.client_id, &request.reads, &request.mutations, &request.read_groups,
-                                  &request.annotation, &request.writes.keys, &request.writes.values}) {
+// A longer list is parsed by the conflict index, which can divide that work into steps.
+constexpr std::size_t kMaxHashedCount = 32;
+constexpr std::size_t kMaxHashedBytes = 4096;
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+
+std::size_t count_list_bytes(const RequestView& request) {
+  return request.reads.size() + request.mutations.size() + request.read_groups.size() + request.annotation.size() +
+         request.writes.keys.size() + request.writes.values.size();
+}
+
+std::size_t count_packed_words(const RequestView& request) {
+  return (sizeof(request) + request.hashed_reads.size_bytes() + request.hashed_writes.size_bytes() +
+          request.client_id.size() + count_list_bytes(request) + kWordBytes - 1) /
+         kWordBytes;
+}
+
+template <typename Element>
+void relocate_elements(std::span<const Element>& elements, char*& target) {
+  static_assert(alignof(Element) == kWordBytes);
+  auto* first = reinterpret_cast<Element*>(std::exchange(target, target + elements.size_bytes()));
+  elements = {first, std::uninitialized_copy(elements.begin(), elements.end(), first)};
+}
+
+// Copies `source` and its data to count_packed_words(source) words of `block`, from `word_index` on.
+std::shared_ptr<RequestView> copy_request(const RequestView& source, std::shared_ptr<std::uint64_t[]> block,
+                                          std::size_t word_index) {
+  RequestView* request = std::construct_at(reinterpret_cast<RequestView*>(block.get() + word_index), source);
+  char* target = reinterpret_cast<char*>(request + 1);
+  relocate_elements(request->hashed_reads, target);
+  relocate_elements(request->hashed_writes, target);
+  for (std::string_view* field : {&request->client_id, &request->read_groups, &request->mutations, &request->annotation,
+                                  &request->writes.keys, &request->writes.values, &request->reads}) {
     *field = {target, field->copy(target, field->size())};
     target += field->size();
   }
+  return {std::move(block), request};
+}
+
+std::shared_ptr<RequestView> copy_request(const RequestView& source) {
+  return copy_request(source, std::make_shared_for_overwrite<std::uint64_t[]>(count_packed_words(source)), 0);
+}
+
+PendingRequest wrap_request(std::shared_ptr<RequestView> request, std::size_t packed_size = 0) {
+  const RequestView& view = *request;
+  return {.request = std::move(request),
+          .byte_count = static_cast<std::uint32_t>(count_list_bytes(view)),
+          .packed_size = static_cast<std::uint16_t>(packed_size),
+          .is_commit = view.kind == proto::CommitRequest::COMMIT};
 }
 
 }  // namespace
@@ -49,6 +90,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .expected_owner_id = request.ownership().expected_owner_id(),
                    .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
   view.needs_conflict_version = request.needs_conflict_version();
+  view.client_hash = hash_client_id(view.client_id).hash;
   view.is_pipelined = request.is_pipelined();
   view.needs_history = request.needs_history();
   visit_mutations(view.mutations, [&](const Mutation& mutation) {
@@ -66,41 +108,50 @@ RequestView view_request(const proto::CommitRequest& request) {
 }
 
 void PendingRequest::unshare_storage() {
-  if (!std::exchange(is_storage_shared, false)) return;
-  auto bytes = std::make_shared_for_overwrite<char[]>(request.client_id.size() + count_bytes());
-  relocate_fields(request, bytes.get());
-  storage = std::move(bytes);
+  if (std::exchange(packed_size, 0) != 0) request = copy_request(*request);
 }
 
 PendingRequest make_pending_request(proto::CommitRequest request) {
-  const auto storage = std::make_shared<const proto::CommitRequest>(std::move(request));
-  return {.request = view_request(*storage), .storage = storage};
+  const auto storage =
+      std::make_shared<std::pair<proto::CommitRequest, RequestView>>(std::move(request), RequestView());
+  storage->second = view_request(storage->first);
+  return wrap_request({storage, &storage->second});
 }
 
 PendingRequest RequestPacker::pack_request(proto::CommitRequest& request, const WriteList& writes) {
   if (request.kind() != proto::CommitRequest::COMMIT && !is_session_opening(request.kind())) {
     return make_pending_request(std::move(request));
   }
-  PendingRequest pending{.request = view_request(request), .is_storage_shared = true};
+  RequestView view = view_request(request);
   written_keys_.clear();
   visit_mutations(request.mutations(), [this](const Mutation& mutation) {
     append_mutation(written_keys_, {mutation.type, mutation.key, has_value(mutation.type) ? "" : mutation.operand});
   });
-  pending.request.mutations = written_keys_;
-  pending.request.writes = writes;
-  const std::size_t size = request.client_id().size() + pending.count_bytes();
-  if (size > kMaxPackedBytes) {
-    pending.unshare_storage();
-    return pending;
-  }
+  view.mutations = written_keys_;
+  view.writes = writes;
+  hash_keys(view);
+  const std::size_t size = count_packed_words(view) * kWordBytes;
+  if (size > kMaxPackedBytes) return wrap_request(copy_request(view));
   if (!block_ || used_bytes_ + size > kBlockBytes) {
-    block_ = std::make_shared_for_overwrite<char[]>(kBlockBytes);
+    block_ = std::make_shared_for_overwrite<std::uint64_t[]>(kBlockBytes / kWordBytes);
     used_bytes_ = 0;
   }
-  relocate_fields(pending.request, block_.get() + used_bytes_);
-  used_bytes_ += size;
-  pending.storage = block_;
-  return pending;
+  return wrap_request(copy_request(view, block_, std::exchange(used_bytes_, used_bytes_ + size) / kWordBytes), size);
+}
+
+void RequestPacker::hash_keys(RequestView& request) {
+  if (request.reads.size() <= kMaxHashedBytes) {
+    hashed_reads_.clear();
+    request.get_grouped_reads().visit_groups([this](const ReadOrigin& /*origin*/, std::string_view reads) {
+      conflict::hash_reads(reads, hashed_reads_);
+      return true;
+    });
+    if (hashed_reads_.size() <= kMaxHashedCount) request.hashed_reads = hashed_reads_;
+  }
+  if (request.mutations.size() <= kMaxHashedBytes) {
+    conflict::hash_writes(request.mutations, hashed_writes_);
+    if (hashed_writes_.size() <= kMaxHashedCount) request.hashed_writes = hashed_writes_;
+  }
 }
 
 PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {

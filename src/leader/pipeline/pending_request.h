@@ -9,6 +9,8 @@
 
 #include "client.pb.h"
 #include "common/time.h"
+#include "leader/conflict/hashed_keys.h"
+#include "leader/outcomes/hashed_client_id.h"
 #include "protocol/conversions.h"
 #include "protocol/read_groups.h"
 #include "protocol/write_list.h"
@@ -59,7 +61,12 @@ struct RequestView {
   bool needs_history = false;
   // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
   std::uint32_t sorted_read_count = 0;
+  std::uint64_t client_hash = 0;
+  // Each is empty, or has all of `reads` or of `mutations`.
+  std::span<const conflict::HashedRead> hashed_reads;
+  std::span<const conflict::HashedWrite> hashed_writes;
 
+  HashedClientId get_client() const { return {client_id, client_hash}; }
   bool concerns_owner_lease() const { return ownership != nullptr || lease_id != 0; }
   GroupedReads get_grouped_reads() const { return {reads, read_groups, snapshot_version, sequence}; }
 };
@@ -68,27 +75,26 @@ RequestView view_request(const proto::CommitRequest& request);
 // Returns the packed `mutations`, with each versionstamped key replaced by a plain write for `version`.
 std::string stamp_keys(std::string_view mutations, Version version);
 
+// The queues move it, and read `request` only when its turn has come, after a prefetch.
 struct PendingRequest {
   using ReadChecks = std::vector<std::shared_ptr<conflict::ReadCheck>>;
 
   OriginId origin = 0;
-  std::uint32_t connection_id = 0;  // See ListedRequest.
-  RequestView request;
-  std::shared_ptr<const void> storage;      // Owns what `request` points to.
+  std::shared_ptr<RequestView> request;  // It also owns what the view points to.
+  std::uint32_t connection_id = 0;       // See ListedRequest.
+  std::uint32_t byte_count = 0;          // Of the request's lists and annotation.
+  std::uint16_t packed_size = 0;         // Not 0 if the view and its data take this many bytes of a shared block.
+  bool is_commit = false;                // The kind is COMMIT.
+  bool has_bypassed_reservation = false;
+  bool has_met_long_reservation = false;
   std::shared_ptr<ReadChecks> read_checks;  // One for each group. Set by ReadCheckQueue.
   Instant arrival_time{};                   // Set only on the requests that are timed.
   Instant hold_deadline{};                  // Set when a reservation first holds the request.
   Instant decision_deadline{};              // Set with it. When the call times out, if it has call_timeout_ms.
   Instant run_start_time{};                 // Set with it.
-  bool has_bypassed_reservation = false;
-  bool has_met_long_reservation = false;
-  bool is_storage_shared = false;
 
-  std::size_t count_bytes() const {
-    return request.reads.size() + request.mutations.size() + request.read_groups.size() + request.annotation.size() +
-           request.writes.keys.size() + request.writes.values.size();
-  }
   // Call before holding a request out of arrival order, so that it does not retain the bytes of other requests.
+  // It may replace `request`.
   void unshare_storage();
 };
 
@@ -101,9 +107,13 @@ class RequestPacker {
   PendingRequest pack_request(proto::CommitRequest& request, const WriteList& writes);
 
  private:
-  std::shared_ptr<char[]> block_;
+  void hash_keys(RequestView& request);
+
+  std::shared_ptr<std::uint64_t[]> block_;
   std::size_t used_bytes_ = 0;
   std::string written_keys_;
+  std::vector<conflict::HashedRead> hashed_reads_;
+  std::vector<conflict::HashedWrite> hashed_writes_;
 };
 
 // A proto::CommitReply. Most have only these three fields.

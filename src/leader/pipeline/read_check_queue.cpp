@@ -27,7 +27,7 @@ ReadCheckQueue::ReadCheckQueue(EventLoop& loop, Resolver& resolver, const Leader
 bool ReadCheckQueue::needs_check(const PendingRequest& pending) const {
   if (pending.read_checks) return false;
   const conflict::Work work_limit = index_.get_total_work() + step_work_;
-  return std::ranges::any_of(resolver_.resolve_read_groups(pending.request), [&](const Resolver::ReadGroup& group) {
+  return std::ranges::any_of(resolver_.resolve_read_groups(*pending.request), [&](const Resolver::ReadGroup& group) {
     return index_.has_backlog() || !index_.can_check_in_one_step(group.reads, group.version) ||
            index_.get_total_work() >= work_limit;
   });
@@ -35,7 +35,7 @@ bool ReadCheckQueue::needs_check(const PendingRequest& pending) const {
 
 void ReadCheckQueue::hold_request(PendingRequest&& pending) {
   pending.unshare_storage();
-  const RequestView request = pending.request;
+  const RequestView& request = *pending.request;
   if (const auto entry = groups_by_client_.find(request.client_id); entry != groups_by_client_.end()) {
     return entry->second->push_back(std::move(pending));
   }
@@ -73,7 +73,7 @@ void ReadCheckQueue::run_step() {
   while (!index_.has_backlog() && !blocked_groups_.empty()) {
     Group requests = std::move(blocked_groups_.front());
     blocked_groups_.pop_front();
-    groups_by_client_.erase(requests.front().request.client_id);
+    groups_by_client_.erase(requests.front().request->client_id);
     handle_release_(requests);
   }
   if (!checking_groups_.empty() || !blocked_groups_.empty()) step_timer_->start(Duration::zero());

@@ -24,7 +24,7 @@ class ReadCheckQueue {
     return !groups_by_client_.empty() && groups_by_client_.contains(client_id);
   }
   bool should_hold_request(const PendingRequest& pending) const {
-    const RequestView& request = pending.request;
+    const RequestView& request = *pending.request;
     return holds_client(request.client_id) || (!request.reads.empty() && index_.has_backlog()) ||
            (has_many_reads(request) && needs_check(pending));
   }

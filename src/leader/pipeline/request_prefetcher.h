@@ -19,26 +19,26 @@ class RequestPrefetcher {
   void prefetch_requests() {
     const ClientCache& clients = resolver_.get_client_cache();
     const ConflictIndex& index = resolver_.get_conflict_index();
-    advance_stage(view_count_, 28, 1, [](const PendingRequest& pending) { prefetch_bytes(&pending, sizeof(pending)); });
     advance_stage(byte_count_, 24, 1, [](const PendingRequest& pending) {
-      // The fields of a packed request are adjacent.
-      const std::string_view client_id = pending.request.client_id;
-      if (!pending.is_storage_shared) return;
-      prefetch_bytes(client_id.data(), std::min(client_id.size() + pending.count_bytes(), kMaxPrefetchBytes));
+      prefetch_bytes(pending.request.get(), std::min<std::size_t>(pending.packed_size, kMaxPrefetchBytes));
     });
     // A large client cache misses the TLB, and a prefetch waits for its page walk. Those of one group overlap.
-    advance_stage(index_count_, 20, 8, [&](const auto& pending) { clients.prefetch_index(pending.request.client_id); });
-    advance_stage(entry_count_, 12, 8, [&](const auto& pending) { clients.prefetch_entry(pending.request.client_id); });
-    advance_stage(read_count_, 3, 1, [&](const PendingRequest& pending) {
-      const RequestView& request = pending.request;
-      // The groups of a cached session have versions of their own, which are usually old.
-      index.prefetch_reads(request.reads, request.read_groups.empty() ? request.snapshot_version : Version{});
-      index.prefetch_writes(request.mutations);
+    advance_stage(index_count_, 20, 8, [&](const auto& next) { clients.prefetch_index(next.request->get_client()); });
+    advance_stage(entry_count_, 12, 8, [&](const auto& next) { clients.prefetch_entry(next.request->get_client()); });
+    advance_stage(read_count_, 4, 1, [&](const PendingRequest& pending) {
+      const RequestView& request = *pending.request;
+      std::span<const conflict::HashedRead> reads = request.hashed_reads;
+      request.get_grouped_reads().visit_groups([&](const ReadOrigin& origin, std::string_view /*packed*/) {
+        // A sequence is above every version, and names a recent one.
+        index.prefetch_reads(conflict::take_read_group(reads), origin.number);
+        return !reads.empty();
+      });
+      index.prefetch_writes(request.hashed_writes);
     });
   }
 
  private:
-  static constexpr std::size_t kMaxPrefetchBytes = 1024;
+  static constexpr std::size_t kMaxPrefetchBytes = 1536;
 
   // Raises `count` to `max_count` if that takes at least `group_size` requests.
   template <typename Prefetch>
@@ -52,7 +52,6 @@ class RequestPrefetcher {
   const std::deque<PendingRequest>& queue_;
   const Resolver& resolver_;
   // How many of the first requests have passed each stage. An insertion at the front only repeats or omits a prefetch.
-  std::size_t view_count_ = 0;
   std::size_t byte_count_ = 0;
   std::size_t index_count_ = 0;
   std::size_t entry_count_ = 0;

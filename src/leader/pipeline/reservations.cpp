@@ -68,25 +68,25 @@ Duration compute_retry_delay(Instant expiry_time, Instant now) { return (expiry_
 
 void initialize_times(PendingRequest& pending, Instant now) {
   if (pending.hold_deadline != Instant()) return;
-  pending.hold_deadline = now + compute_max_hold(pending.request);
-  if (const std::uint32_t timeout_ms = pending.request.call_timeout_ms)
+  pending.hold_deadline = now + compute_max_hold(*pending.request);
+  if (const std::uint32_t timeout_ms = pending.request->call_timeout_ms)
     pending.decision_deadline = now + milliseconds(timeout_ms);
-  pending.run_start_time = now - microseconds(pending.request.run_age_us);
+  pending.run_start_time = now - microseconds(pending.request->run_age_us);
 }
 
 }  // namespace
 
 Reservations::Priority Reservations::get_priority(const PendingRequest& pending, Instant now) const {
-  const Token token = pending.request.reservation_token;
+  const Token token = pending.request->reservation_token;
   if (const auto entry = reservations_.find(token); entry != reservations_.end()) return entry->second.priority;
   const bool has_times = pending.hold_deadline != Instant();
-  return {has_times ? pending.run_start_time : now - microseconds(pending.request.run_age_us), token};
+  return {has_times ? pending.run_start_time : now - microseconds(pending.request->run_age_us), token};
 }
 
 bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
   if (!refused_commits_.is_empty() && try_refuse_successor(pending, now)) return true;
-  if (held_sessions_.empty() || !is_session_commit(pending.request)) return false;
-  const auto session = held_sessions_.find(pending.request.client_id);
+  if (held_sessions_.empty() || !is_session_commit(*pending.request)) return false;
+  const auto session = held_sessions_.find(pending.request->client_id);
   if (session == held_sessions_.end() || !is_safeguard_enabled("hold_session_successors")) return false;
   count_probe("commit_held_behind_session");
   Reservation& reservation = *session->second;
@@ -96,8 +96,8 @@ bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
   const bool is_refused = !has_capacity(pending) && can_resend_request(pending, now);
   if (!has_capacity(pending) && !is_refused) pending.hold_deadline = now;
   for (PendingRequest& held : reservation.held_requests) {
-    if (held.request.client_id != pending.request.client_id) continue;
-    if (is_first_hold && held.has_met_long_reservation && held.request.sequence == pending.request.sequence &&
+    if (held.request->client_id != pending.request->client_id) continue;
+    if (is_first_hold && held.has_met_long_reservation && held.request->sequence == pending.request->sequence &&
         has_capacity(pending)) {
       // It is a copy, which its client has sent after kMaxCommitHold.
       pending.hold_deadline = held.hold_deadline;
@@ -115,7 +115,7 @@ bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
 }
 
 bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
-  const RequestView& request = pending.request;
+  const RequestView& request = *pending.request;
   const std::vector<Reservation*>& competitors = find_competitors(request);
   if (competitors.empty()) return false;
   Priority priority = get_priority(pending, now);
@@ -162,8 +162,16 @@ Reservations::Reservation* Reservations::find_blocker(const std::vector<Reservat
   return blocker == competitors.end() ? nullptr : *blocker;
 }
 
+bool Reservations::may_compete(const RequestView& request) const {
+  if (request.hashed_writes.empty() || (request.hashed_reads.empty() && !request.reads.empty())) return true;
+  return std::ranges::any_of(request.hashed_writes, [this](const auto& write) { return filter_.may_overlap(write); }) ||
+         std::ranges::any_of(request.hashed_reads,
+                             [this](const auto& read) { return read.is_range && filter_.may_overlap(read); });
+}
+
 const std::vector<Reservations::Reservation*>& Reservations::find_competitors(const RequestView& request) {
   competitors_.clear();
+  if (!may_compete(request)) return competitors_;
   const auto find_overlaps = [this](std::string_view begin, std::string_view end, bool needs_scan) {
     if (competitors_.size() >= kMaxLookupCount || !filter_.may_overlap({begin, end})) return;
     matches_.clear();
@@ -194,16 +202,16 @@ const std::vector<Reservations::Reservation*>& Reservations::find_competitors(co
 }
 
 bool Reservations::has_capacity(const PendingRequest& pending) const {
-  return held_count_ < kMaxHeldCount && held_bytes_ + pending.count_bytes() <= kMaxHeldBytes;
+  return held_count_ < kMaxHeldCount && held_bytes_ + pending.byte_count <= kMaxHeldBytes;
 }
 
 bool Reservations::try_refuse_successor(PendingRequest& pending, Instant now) {
   refused_commits_.expire_commits(now);
-  if (!is_session_commit(pending.request)) return false;
-  refused_commits_.remove_commit(pending.request);
+  if (!is_session_commit(*pending.request)) return false;
+  refused_commits_.remove_commit(*pending.request);
   // The client of a cached session restores the order itself.
-  if (pending.request.is_pipelined) return false;
-  const std::optional<Instant> resend_time = refused_commits_.find_predecessor_resend_time(pending.request);
+  if (pending.request->is_pipelined) return false;
+  const std::optional<Instant> resend_time = refused_commits_.find_predecessor_resend_time(*pending.request);
   if (!resend_time) return false;
   initialize_times(pending, now);
   if (!can_resend_request(pending, now)) return false;
@@ -215,13 +223,13 @@ void Reservations::refuse_request(PendingRequest& pending, Duration retry_delay,
   count_probe("commit_refused_by_reservation");
   // The client adds up to half of the delay.
   retry_delay = std::max(std::min(retry_delay, (pending.decision_deadline - now) / 4), Duration::zero());
-  if (is_session_commit(pending.request)) refused_commits_.add_commit(pending.request, retry_delay, now);
+  if (is_session_commit(*pending.request)) refused_commits_.add_commit(*pending.request, retry_delay, now);
   refusals_.push_back({std::move(pending), retry_delay});
 }
 
 void Reservations::hold_request(PendingRequest& pending, Reservation& reservation) {
   ++held_count_;
-  held_bytes_ += pending.count_bytes();
+  held_bytes_ += pending.byte_count;
   pending.unshare_storage();
   reservation.release_time = std::min(reservation.release_time, pending.hold_deadline);
   reservation.held_requests.push_back(std::move(pending));
@@ -235,7 +243,7 @@ void Reservations::update_timer(Reservation& reservation) {
 }
 
 void Reservations::handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now) {
-  const RequestView& request = pending.request;
+  const RequestView& request = *pending.request;
   const Token token = request.reservation_token;
   if (pending.has_bypassed_reservation && !reply.has_error()) {
     // After this write the owners' attempts will conflict, so waiting for them is useless.
@@ -282,7 +290,7 @@ std::optional<Instant> Reservations::expire_reservations(Instant now) {
 
 bool Reservations::try_reserve_reads(const PendingRequest& pending, const proto::KeyRange& conflict_range,
                                      Instant now) {
-  const RequestView& request = pending.request;
+  const RequestView& request = *pending.request;
   const Token token = request.reservation_token;
   if (request.kind != proto::CommitRequest::COMMIT || token == 0 || request.reservation_ms == 0) return false;
   if (reserved_bytes_ >= kMaxReservedBytes) return false;
@@ -375,12 +383,12 @@ void Reservations::release_requests(Reservation& reservation) {
   std::vector<std::pair<Instant, PendingRequest*>> ordered_requests;
   std::map<std::string_view, Instant> session_times;
   for (PendingRequest& pending : requests) {
-    held_bytes_ -= pending.count_bytes();
-    Instant time = pending.request.reservation_ms == 0 ? Instant::min() : pending.run_start_time;
-    if (is_session_commit(pending.request)) {
-      Instant& session_time = session_times.try_emplace(pending.request.client_id, time).first->second;
+    held_bytes_ -= pending.byte_count;
+    Instant time = pending.request->reservation_ms == 0 ? Instant::min() : pending.run_start_time;
+    if (is_session_commit(*pending.request)) {
+      Instant& session_time = session_times.try_emplace(pending.request->client_id, time).first->second;
       time = session_time = std::max(time, session_time);
-      const auto session = held_sessions_.find(pending.request.client_id);
+      const auto session = held_sessions_.find(pending.request->client_id);
       if (session != held_sessions_.end()) held_sessions_.erase(session);
     }
     ordered_requests.emplace_back(time, &pending);

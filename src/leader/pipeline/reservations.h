@@ -107,6 +107,8 @@ class Reservations {
     OriginId origin = 0;   // Of its last grant.
   };
 
+  // If false, the hashes of `request` prove that it has no competitor.
+  bool may_compete(const RequestView& request) const;
   // Returns the reservations that `request` competes with, possibly repeated. They include its own.
   const std::vector<Reservation*>& find_competitors(const RequestView& request);
   // Returns one of `competitors` that a request of `priority` must wait for, or null.

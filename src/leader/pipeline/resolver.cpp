@@ -86,11 +86,12 @@ void Resolver::replay_record(const LogRecord& record, bool is_committed) {
   record.visit_entries([&](Version version, std::string_view mutations) {
     last_write_version_ = version;
     if (!is_system_entry(mutations)) {
-      conflict_index_.prefetch_writes(mutations);
       return conflict_index_.add_writes(mutations, std::max(version, min_index_version));
     }
     cache_system_rows(mutations, version);
-    if (!is_committed) uncommitted_rows_.emplace_back(header.last_version, std::string(mutations));
+    if (is_committed) return;
+    record_client_ids(mutations);
+    uncommitted_rows_.emplace_back(header.last_version, std::exchange(written_client_ids_, {}));
   });
   leases_.set_committed_version(durable_version_);
   advance_history(header.last_version, header.history_time_ms);
@@ -110,13 +111,12 @@ void Resolver::roll_back(const CommitPoint& point) {
   CHECK_EQ(get_batch_bytes(), 0U);
   leases_.roll_back();
   for (const UncommittedRows& rows : std::exchange(uncommitted_rows_, {})) {
-    visit_mutations(rows.system_mutations, [&](const Mutation& mutation) {
-      if (!mutation.key.starts_with(kClientRecordPrefix) || !is_safeguard_enabled("roll_back_outcomes")) return;
+    for (ByteReader reader(rows.client_ids); !reader.is_at_end() && is_safeguard_enabled("roll_back_outcomes");) {
       count_probe("client_row_rolled_back");
-      const std::string_view client_id = mutation.key.substr(kClientRecordPrefix.size());
+      const std::string_view client_id = reader.read_string();
       client_cache_.invalidate_entry(client_id);
       if (client_id == get_tombstone_key_id()) tombstone_key_.reset();
-    });
+    }
   }
   while (!rolled_back_versions_.empty() && rolled_back_versions_.front().last <= conflict_index_.get_floor() &&
          rolled_back_versions_.front().last <= point.version) {
@@ -133,22 +133,29 @@ bool Resolver::is_rolled_back(Version version) const {
   });
 }
 
+void Resolver::record_client_ids(std::string_view mutations) {
+  visit_mutations(mutations, [this](const Mutation& mutation) {
+    if (!mutation.key.starts_with(kClientRecordPrefix)) return;
+    append_string(written_client_ids_, mutation.key.substr(kClientRecordPrefix.size()));
+  });
+}
+
 void Resolver::cache_system_rows(std::string_view mutations, Version write_version) {
   // The cache misses of one group overlap.
   constexpr std::size_t kGroupSize = 16;
-  absl::InlinedVector<std::pair<std::string_view, std::string_view>, kGroupSize> rows;
+  absl::InlinedVector<std::pair<HashedClientId, std::string_view>, kGroupSize> rows;
   const auto cache_rows = [&] {
-    for (const auto& [client_id, row] : rows) client_cache_.prefetch_index(client_id);
-    for (const auto& [client_id, row] : rows) client_cache_.prefetch_entry(client_id);
-    for (const auto& [client_id, row] : rows) {
-      client_cache_.put_entry(client_id, {row, write_version}, durable_version_);
-      if (client_id == get_tombstone_key_id()) tombstone_key_ = decode_tombstone_key(row);
+    for (const auto& [client, row] : rows) client_cache_.prefetch_index(client);
+    for (const auto& [client, row] : rows) client_cache_.prefetch_entry(client);
+    for (const auto& [client, row] : rows) {
+      client_cache_.put_entry(client, {row, write_version}, durable_version_);
+      if (client.id == get_tombstone_key_id()) tombstone_key_ = decode_tombstone_key(row);
     }
     rows.clear();
   };
   visit_mutations(mutations, [&](const Mutation& mutation) {
     if (mutation.key.starts_with(kClientRecordPrefix)) {
-      rows.emplace_back(mutation.key.substr(kClientRecordPrefix.size()), mutation.operand);
+      rows.emplace_back(hash_client_id(mutation.key.substr(kClientRecordPrefix.size())), mutation.operand);
       if (rows.size() == kGroupSize) cache_rows();
     } else if (mutation.key.starts_with(kLeaseTablePrefix)) {
       leases_.replay_mutation(mutation, write_version);
@@ -194,12 +201,12 @@ void Resolver::add_stored_tombstone_key(std::string_view row) {
   if (!tombstone_key_) tombstone_key_ = decode_tombstone_key(row);
 }
 
-std::optional<ClientCache::Entry> Resolver::find_client_entry(std::string_view client_id) {
-  const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
+std::optional<ClientCache::Entry> Resolver::find_client_entry(const HashedClientId& client) {
+  const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client);
   if (!entry || !entry->row.empty()) return entry;
   const std::optional<TombstoneKey> key = find_tombstone_key();
   if (!key) return std::nullopt;
-  return *key == 0 ? entry : client_cache_.find_entry(compute_tombstone_id(*key, client_id));
+  return *key == 0 ? entry : client_cache_.find_entry(compute_tombstone_id(*key, client.id));
 }
 
 // The cache keeps both rows until they are committed, so the loader never reads an outdated one. That requires the key,
@@ -208,9 +215,12 @@ void Resolver::write_tombstone(std::string_view client_id, std::string_view row)
   const TombstoneKey key = tombstone_key_.value_or(0);
   CHECK(key != 0);
   const std::size_t offset = system_mutations_.size();
-  append_mutation(system_mutations_, {MutationType::clear, key_buffer_.assign(kClientRecordPrefix) += client_id, {}});
-  write_client_row(compute_tombstone_id(key, client_id), row);
-  write_client_row(get_tombstone_key_id(), encode_tombstone_key(key));
+  const auto write_row = [this](MutationType type, std::string_view id, std::string_view value) {
+    append_mutation(system_mutations_, {type, key_buffer_.assign(kClientRecordPrefix) += id, value});
+  };
+  write_row(MutationType::clear, client_id, {});
+  write_row(MutationType::set, compute_tombstone_id(key, client_id), row);
+  write_row(MutationType::set, get_tombstone_key_id(), encode_tombstone_key(key));
   cache_system_rows(std::string_view(system_mutations_).substr(offset), sealed_version_ + 1);
 }
 
@@ -240,7 +250,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
     }
   }
   const std::string_view client_id = request.client_id;
-  const std::optional<ClientCache::Entry> entry = find_client_entry(client_id);
+  const std::optional<ClientCache::Entry> entry = find_client_entry(request.get_client());
   if (!entry) return MissingRows{};
   Result<ClientRecord> record = ClientRecord::decode_row(entry->row);
   if (!record) {
@@ -297,13 +307,15 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
     } else if (!deferred_client_ids_.contains(client_id)) {
       deferred_client_ids_.emplace(client_id);
     }
-    add_client_row(client_id, {row, sealed_version_ + 1});
+    client_cache_.put_entry(request.get_client(), {row, sealed_version_ + 1}, durable_version_);
   }
   return std::nullopt;
 }
 
 void Resolver::write_client_row(std::string_view client_id, std::string_view row) {
-  append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
+  log_system_mutations();
+  entries_.add_client_row(client_id, row);
+  append_string(written_client_ids_, client_id);
 }
 
 bool Resolver::is_foreign_sequence(std::uint64_t sequence, const ClientRecord& record) const {
@@ -443,7 +455,9 @@ Resolver::ReadGroups Resolver::resolve_read_groups(const RequestView& request) c
 }
 
 bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply, const ClientRecord* record) const {
+  ConflictIndex::HashedReads remaining_hashes = request.hashed_reads;
   return request.get_grouped_reads().visit_groups([&](const ReadOrigin& origin, std::string_view reads) {
+    const ConflictIndex::HashedReads hashes = conflict::take_read_group(remaining_hashes);
     if (origin.is_sequence && !is_safeguard_enabled("sequence_read_check")) return true;
     const std::optional<Version> version = resolve_origin(origin, record);
     if (!version) {
@@ -457,11 +471,12 @@ bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply
                 committed_version_);
       return false;
     }
-    return check_read_group(request, {reads, *version}, reply);
+    return check_read_group(request, {reads, *version}, hashes, reply);
   });
 }
 
-bool Resolver::check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const {
+bool Resolver::check_read_group(const RequestView& request, const ReadGroup& group, ConflictIndex::HashedReads hashes,
+                                proto::CommitReply& reply) const {
   const Version snapshot_version = group.version;
   if (snapshot_version < conflict_index_.get_floor() && is_safeguard_enabled("conflict_floor")) {
     count_probe("snapshot_below_conflict_floor");
@@ -469,7 +484,7 @@ bool Resolver::check_read_group(const RequestView& request, const ReadGroup& gro
               snapshot_version, conflict_index_.get_floor());
     return false;
   }
-  const auto conflict = conflict_index_.find_conflict(group.reads, snapshot_version);
+  const auto conflict = conflict_index_.find_conflict(group.reads, snapshot_version, hashes);
   if (!conflict) return true;
   if (is_rolled_back(conflict->version)) {
     count_probe("conflict_with_rolled_back_write");
@@ -512,7 +527,7 @@ Version Resolver::commit_mutations(const RequestView& request) {
   if (request.mutations.empty()) return version;
   const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, version) : std::string();
   const std::string_view mutations = request.has_versionstamp ? stamped : request.mutations;
-  conflict_index_.add_writes(mutations, version);
+  conflict_index_.add_writes(mutations, version, request.hashed_writes);
   // Each client row then follows its commit, and shares the client ID with it.
   log_system_mutations();
   CommitEntry entry{version, request.client_id, request.annotation, request.writes};
@@ -530,9 +545,10 @@ Version Resolver::commit_mutations(const RequestView& request) {
 }
 
 void Resolver::log_system_mutations() {
-  const std::size_t offset = std::exchange(logged_system_bytes_, system_mutations_.size());
-  visit_mutations(std::string_view(system_mutations_).substr(offset),
-                  [this](const Mutation& mutation) { entries_.add_system_mutation(mutation); });
+  if (system_mutations_.empty()) return;
+  visit_mutations(system_mutations_, [this](const Mutation& mutation) { entries_.add_system_mutation(mutation); });
+  record_client_ids(system_mutations_);
+  system_mutations_.clear();
 }
 
 Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
@@ -543,12 +559,9 @@ Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
   leases_.finish_batch(sealed_version_ + 1, system_mutations_);
   // The system rows share the version of the batch's last commit.
   sealed_version_ = assigned_version_ = std::max(assigned_version_, sealed_version_ + 1);
-  if (const std::size_t bytes = system_mutations_.size(); bytes > 0) {
-    log_system_mutations();
-    logged_system_bytes_ = 0;
-    uncommitted_rows_.emplace_back(sealed_version_, std::exchange(system_mutations_, {}));
-    system_mutations_.reserve(bytes);
-  }
+  log_system_mutations();
+  if (!written_client_ids_.empty()) uncommitted_rows_.emplace_back(sealed_version_, written_client_ids_);
+  written_client_ids_.clear();
   if (!entries_.get_bytes().empty()) last_write_version_ = sealed_version_;
   advance_history(sealed_version_, history_time_ms);
   std::swap(sealed_entries_, entries_);

@@ -115,7 +115,7 @@ class Resolver {
   void add_system_mutations(std::string_view mutations) { system_mutations_ += mutations; }
 
   std::size_t get_batch_bytes() const {
-    return entries_.get_bytes().size() + system_mutations_.size() - logged_system_bytes_ + deferred_client_ids_.size();
+    return entries_.get_bytes().size() + system_mutations_.size() + deferred_client_ids_.size();
   }
   // True after a rollback, until a batch has moved the log past the undone versions.
   bool has_unsealed_versions() const { return assigned_version_ > sealed_version_; }
@@ -137,7 +137,7 @@ class Resolver {
  private:
   struct UncommittedRows {
     Version version;
-    std::string system_mutations;
+    std::string client_ids;  // Strings.
   };
   // The conflict index keeps the writes that roll_back has undone, at these versions.
   struct VersionInterval {
@@ -156,17 +156,20 @@ class Resolver {
   bool open_session(const RequestView& request, Version write_version, ClientRecord& record, proto::CommitReply& reply);
   void record_owner_change(std::string_view client_id, std::uint64_t old_lease_id, const ClientRecord& record);
 
-  bool check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const;
+  bool check_read_group(const RequestView& request, const ReadGroup& group, ConflictIndex::HashedReads hashes,
+                        proto::CommitReply& reply) const;
   // Sets the error of `reply` and returns false if `request`, as the next commit, would write to a blocked range.
   bool check_writes(const RequestView& request, proto::CommitReply& reply) const;
   // Returns the client's row or else its tombstone, or nothing if the store must be read.
-  std::optional<ClientCache::Entry> find_client_entry(std::string_view client_id);
+  std::optional<ClientCache::Entry> find_client_entry(const HashedClientId& client);
   void write_tombstone(std::string_view client_id, std::string_view row);
   void delete_client(const RequestView& request, ClientRecord& record);
   void write_client_row(std::string_view client_id, std::string_view row);
   void acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
   Version commit_mutations(const RequestView& request);
   void log_system_mutations();
+  // Remembers the client rows among the packed `mutations` for roll_back.
+  void record_client_ids(std::string_view mutations);
   void cache_system_rows(std::string_view mutations, Version write_version);
   void advance_history(Version version, std::uint64_t history_time_ms);
 
@@ -189,8 +192,8 @@ class Resolver {
   std::deque<VersionInterval> rolled_back_versions_;  // Ascending by `last`.
   EntryWriter entries_;
   EntryWriter sealed_entries_;
-  std::string system_mutations_;
-  std::size_t logged_system_bytes_ = 0;  // entries_ holds this prefix of system_mutations_.
+  std::string system_mutations_;    // Of the open batch. They follow entries_.
+  std::string written_client_ids_;  // Strings, one for each client row in entries_.
   // The open batch writes the rows of these clients when it is sealed: once, however many commits of a pipeline it has.
   std::set<std::string, std::less<>> deferred_client_ids_;
   std::string key_buffer_;

@@ -8,7 +8,8 @@ namespace tillerkv::conflict {
 namespace {
 
 void add_write(WriteFilter& filter, std::string_view key, Version version) {
-  filter.add_writes({.writes = {{0, key, version}}});
+  filter.queue_segment(std::make_shared<UnsortedRun>(UnsortedRun{.writes = {{0, key, version}}}), version);
+  filter.add_queued_segment();
 }
 
 bool may_have_write(const WriteFilter& filter, std::string_view key, Version snapshot_version) {

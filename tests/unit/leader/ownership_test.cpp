@@ -351,13 +351,20 @@ TEST_F(LeaseExpiryTest, RenewalDiscardsInheritedTime) {
   EXPECT_EQ(expiry.get_silent_leases().SerializeAsString(), make_silent_leases(400ms).SerializeAsString());
 }
 
+PendingRequest make_queued_request(proto::CommitRequest::Kind kind, const std::string& mutations = {}) {
+  proto::CommitRequest request;
+  request.set_kind(kind);
+  request.set_mutations(mutations);
+  return make_pending_request(request);
+}
+
 TEST(ActivationQueueTest, KeepsBatchesSmallOnlyWhileCommitsArrive) {
   ActivationQueue activations;
   for (int index = 0; index < 10'000; ++index) {
-    PendingRequest opening{.request = {.kind = Request::OPEN_SESSION_IN_BULK}};
+    PendingRequest opening = make_queued_request(Request::OPEN_SESSION_IN_BULK);
     ASSERT_TRUE(activations.try_hold_request(opening));
   }
-  PendingRequest commit{.request = {.kind = Request::COMMIT}};
+  PendingRequest commit = make_queued_request(Request::COMMIT);
   ASSERT_FALSE(activations.try_hold_request(commit));
   const auto fill_batch = [&] {
     activations.start_batch();
@@ -384,7 +391,7 @@ TEST(ActivationQueueTest, GivesFifthOfDecisionsToBacklogWithUrgentOpeningsFirst)
   for (const auto& [kind, count] : {std::pair(Request::OPEN_SESSION_IN_BULK, 10'000),
                                     std::pair(Request::COMMIT, 10'000), std::pair(Request::OPEN_SESSION, 10)}) {
     for (int index = 0; index < count; ++index) {
-      PendingRequest pending{.request = {.kind = kind}};
+      PendingRequest pending = make_queued_request(kind);
       if (!activations.try_hold_request(pending)) queue.push_back(std::move(pending));
     }
   }
@@ -392,7 +399,7 @@ TEST(ActivationQueueTest, GivesFifthOfDecisionsToBacklogWithUrgentOpeningsFirst)
   std::map<Request::Kind, int> counts;
   for (int index = 0; index < 10'000; ++index, queue.pop_front()) {
     activations.release_requests(queue);
-    ++counts[queue.front().request.kind];
+    ++counts[queue.front().request->kind];
   }
 
   EXPECT_NEAR(counts[Request::COMMIT], 8000, 64);
@@ -405,8 +412,8 @@ TEST(ActivationQueueTest, OverdueOpeningsGetHalfOfDecisionsOrBytes) {
     ActivationQueue activations;
     std::deque<PendingRequest> queue;
     for (int index = 0; index < 10'000; ++index) {
-      queue.push_back({.request = {.mutations = mutations}});
-      PendingRequest opening{.request = {.kind = Request::OPEN_SESSION_IN_BULK}};
+      queue.push_back(make_queued_request(Request::COMMIT, mutations));
+      PendingRequest opening = make_queued_request(Request::OPEN_SESSION_IN_BULK);
       ASSERT_TRUE(activations.try_hold_request(opening));
     }
     activations.start_batch(Instant(1s));
@@ -415,7 +422,7 @@ TEST(ActivationQueueTest, OverdueOpeningsGetHalfOfDecisionsOrBytes) {
     int commit_count = 0;
     for (int index = 0; index < 10'000; ++index, queue.pop_front()) {
       activations.release_requests(queue);
-      commit_count += queue.front().request.kind == Request::COMMIT;
+      commit_count += queue.front().request->kind == Request::COMMIT;
     }
 
     EXPECT_NEAR(commit_count, expected_commit_count, 64);

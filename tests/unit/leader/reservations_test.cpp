@@ -88,13 +88,13 @@ TEST_F(ReservationsTest, ReleasesRequestsWithoutTokenFirstThenByAge) {
   ASSERT_TRUE(report_conflict(1, hot_range_));
   now_ += 1s;
   PendingRequest older = make_commit(hot_write_, 9, 3);
-  older.request.run_age_us = 500'000;
+  older.request->run_age_us = 500'000;
   ASSERT_TRUE(try_hold_commit(hot_write_, 8, 1) && try_hold_commit(hot_write_, 0, 2) &&
               reservations_.try_hold_request(older, now_));
   report_commit(make_commit(hot_write_, 1));
   std::vector<std::uint64_t> ids;
   ids.reserve(queue_.size());
-  for (const PendingRequest& pending : queue_) ids.push_back(pending.request.id);
+  for (const PendingRequest& pending : queue_) ids.push_back(pending.request->id);
   EXPECT_THAT(ids, ElementsAre(2, 3, 1));
 }
 
@@ -132,7 +132,7 @@ TEST_F(ReservationsTest, FullQueueRefusesOnlyCommitsWithTimeForResend) {
   for (std::size_t count = 0; count < Reservations::kMaxHeldCount; ++count) ASSERT_TRUE(try_hold_commit(hot_write_));
   for (const std::uint32_t timeout_ms : {900, 5000}) {
     PendingRequest pending = make_commit(hot_write_);
-    pending.request.call_timeout_ms = timeout_ms;
+    pending.request->call_timeout_ms = timeout_ms;
     EXPECT_EQ(reservations_.try_hold_request(pending, now_), timeout_ms == 5000);
     EXPECT_EQ(reservations_.take_refusals().size(), timeout_ms == 5000 ? 1 : 0);
   }
@@ -174,7 +174,7 @@ TEST(AscendingReadsTest, AgreesWithLinearSearch) {
 TEST_F(ReservationsTest, ReleasesRequestBeforeItsCallTimesOutAndGrantsItNothing) {
   ASSERT_TRUE(report_conflict(1, hot_range_));
   PendingRequest pending = make_commit(hot_write_, 2);
-  pending.request.call_timeout_ms = 200;
+  pending.request->call_timeout_ms = 200;
   ASSERT_TRUE(reservations_.try_hold_request(pending, now_));
   EXPECT_EQ(reservations_.expire_reservations(now_), now_ + 75ms);
   reservations_.expire_reservations(now_ += 75ms);
@@ -192,7 +192,7 @@ TEST_F(ReservationsTest, OneHoldDeadlineCoversSuccessiveReservations) {
   const Instant hold_deadline = now_ + Reservations::kMaxDuration;
   // Only an older run holds the request again.
   PendingRequest older = make_commit({}, 2);
-  older.request.run_age_us = 60'000'000;
+  older.request->run_age_us = 60'000'000;
   proto::CommitReply reply;
   reply.mutable_conflict_range()->set_begin(hot_range_.begin);
   reply.mutable_conflict_range()->set_end(hot_range_.end);
