@@ -25,8 +25,8 @@ struct PackedTransaction {
 };
 
 // An I/O thread does this in a server, so it is not timed.
-void hash_keys(PackedTransaction& transaction) {
-  conflict::hash_reads(transaction.reads, transaction.hashed_reads = {});
+void hash_keys(PackedTransaction& transaction, Version snapshot_version) {
+  conflict::hash_reads(transaction.reads, snapshot_version, transaction.hashed_reads = {});
   conflict::hash_writes(transaction.mutations, transaction.hashed_writes);
 }
 
@@ -48,16 +48,15 @@ class History {
   double run_batch(Version snapshot_age, std::uint32_t clear_range_percent) {
     for (PackedTransaction& transaction : batch_) {
       pack_transaction(transaction, clear_range_percent);
-      hash_keys(transaction);
+      hash_keys(transaction, version_ - snapshot_age);
     }
     const double start = get_thread_seconds();
     for (const PackedTransaction& transaction : batch_) {
       if (&transaction != &batch_.back()) {
-        index_.prefetch_reads(std::next(&transaction)->hashed_reads, version_ - snapshot_age);
+        index_.prefetch_reads(std::next(&transaction)->hashed_reads);
         index_.prefetch_writes(std::next(&transaction)->hashed_writes);
       }
-      benchmark::DoNotOptimize(
-          index_.find_conflict(transaction.reads, version_ - snapshot_age, transaction.hashed_reads));
+      benchmark::DoNotOptimize(index_.prove_reads_current(transaction.reads, transaction.hashed_reads, version_));
       index_.add_writes(transaction.mutations, ++version_, transaction.hashed_writes);
     }
     if (version_ > retained_count_) index_.raise_floor(version_ - retained_count_);

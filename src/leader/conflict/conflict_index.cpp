@@ -26,7 +26,7 @@ class ConflictIndex::Implementation {
         executor_(std::move(executor)),
         runs_(max_memory_bytes / kBudgetFractionDivisor, executor_) {}
 
-  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version, HashedReads hashes) {
+  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) {
     // The budget is not enforced here, because the caller may have compared the floor already.
     if (has_backlog()) insert_backlog(backlog_.get_work());
     for (const auto& weak_check : checks_) {
@@ -36,10 +36,33 @@ class ConflictIndex::Implementation {
         return check->get_conflict();
       }
     }
-    if (!hashes.empty() && !cleared_ranges_.has_write_after(snapshot_version)) {
-      return search_hashed_reads(reads, snapshot_version, hashes);
-    }
     return search_reads(reads, snapshot_version, std::numeric_limits<Work>::max());
+  }
+
+  bool prove_reads_current(std::string_view reads, HashedReads hashes, Version max_version) {
+    if (has_backlog() || !recent_writes_) return false;
+    work_ += kHashedReadWork * std::ssize(hashes);
+    ByteReader reader(reads);
+    std::size_t parsed_count = 0;
+    for (std::size_t index = 0; index < hashes.size();) {
+      const Version version = hashes[index].snapshot_version;
+      if (version < floor_ || version > max_version) return false;
+      const std::optional<RecentWrites::Sequence> filter_end = find_filter_end(version);
+      const bool is_covered =
+          (filter_end || version >= recent_writes_->get_floor()) && !cleared_ranges_.has_write_after(version);
+      const auto first_sequence = filter_end ? *filter_end : recent_writes_->find_first_sequence(version);
+      for (; index < hashes.size() && hashes[index].snapshot_version == version; ++index) {
+        const std::uint64_t hash = hashes[index].hash;
+        if (is_covered && hash != conflict::kInitialHash && !recent_writes_->may_have_write(hash, first_sequence) &&
+            !(filter_end && filter_->may_have_write(hash, version))) {
+          continue;
+        }
+        ReadRange range;
+        for (; parsed_count <= index; ++parsed_count) range = {reader.read_string(), reader.read_string()};
+        if (version < last_version_ && find_write(range, version) != 0) return false;
+      }
+    }
+    return true;
   }
 
   bool can_check_in_one_step(std::string_view reads, Version snapshot_version) {
@@ -59,11 +82,11 @@ class ConflictIndex::Implementation {
     return check->is_complete();
   }
 
-  void prefetch_reads(HashedReads hashes, Version snapshot_version) const {
+  void prefetch_reads(HashedReads hashes) const {
     if (!recent_writes_) return;
     for (const conflict::HashedRead& read : hashes) {
       recent_writes_->prefetch_slot(read.hash);
-      if (snapshot_version < unfiltered_version_) filter_->prefetch_block(read.hash);
+      if (read.snapshot_version < unfiltered_version_) filter_->prefetch_block(read.hash);
     }
   }
 
@@ -120,26 +143,6 @@ class ConflictIndex::Implementation {
   std::optional<Conflict> search_reads(std::string_view reads, Version snapshot_version, Work work_limit) {
     if (snapshot_version >= last_version_) return std::nullopt;
     for (ByteReader reader(reads); !reader.is_at_end() && work_ < work_limit;) {
-      const ReadRange range{reader.read_string(), reader.read_string()};
-      if (const Version version = find_write(range, snapshot_version)) return Conflict{range, version};
-    }
-    return std::nullopt;
-  }
-
-  // Parses and searches only the reads that their hashes do not prove unwritten. Ignores the cleared ranges.
-  std::optional<Conflict> search_hashed_reads(std::string_view reads, Version snapshot_version, HashedReads hashes) {
-    if (snapshot_version >= last_version_) return std::nullopt;
-    const std::optional<RecentWrites::Sequence> filter_end = find_filter_end(snapshot_version);
-    const bool is_covered = filter_end || snapshot_version >= recent_writes_->get_floor();
-    const auto first_sequence = filter_end ? *filter_end : recent_writes_->find_first_sequence(snapshot_version);
-    work_ += kHashedReadWork * std::ssize(hashes);
-    for (const conflict::HashedRead& read : hashes) {
-      if (is_covered && read.hash != conflict::kInitialHash &&
-          !recent_writes_->may_have_write(read.hash, first_sequence) &&
-          !(filter_end && filter_->may_have_write(read.hash, snapshot_version))) {
-        continue;
-      }
-      ByteReader reader(reads.substr(read.offset));
       const ReadRange range{reader.read_string(), reader.read_string()};
       if (const Version version = find_write(range, snapshot_version)) return Conflict{range, version};
     }
@@ -323,14 +326,16 @@ ConflictIndex::ConflictIndex(Version floor, std::size_t max_memory_bytes, Execut
 
 ConflictIndex::~ConflictIndex() = default;
 
-std::optional<ConflictIndex::Conflict> ConflictIndex::find_conflict(std::string_view reads, Version snapshot_version,
-                                                                    HashedReads hashes) const {
-  return implementation_->find_conflict(reads, snapshot_version, hashes);
+std::optional<ConflictIndex::Conflict> ConflictIndex::find_conflict(std::string_view reads,
+                                                                    Version snapshot_version) const {
+  return implementation_->find_conflict(reads, snapshot_version);
 }
 
-void ConflictIndex::prefetch_reads(HashedReads hashes, Version snapshot_version) const {
-  implementation_->prefetch_reads(hashes, snapshot_version);
+bool ConflictIndex::prove_reads_current(std::string_view reads, HashedReads hashes, Version max_version) const {
+  return implementation_->prove_reads_current(reads, hashes, max_version);
 }
+
+void ConflictIndex::prefetch_reads(HashedReads hashes) const { implementation_->prefetch_reads(hashes); }
 
 void ConflictIndex::prefetch_writes(HashedWrites hashes) const { implementation_->prefetch_writes(hashes); }
 

@@ -31,11 +31,12 @@ class ConflictIndex {
   // Returns one of the packed `reads` that was written after `snapshot_version`.
   // The answer is incomplete if snapshot_version < get_floor().
   // It first inserts the backlog. It is immediate while a complete check of the same address and snapshot exists.
-  // `hashes` is empty, or has each of the reads.
-  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version,
-                                        HashedReads hashes = {}) const;
-  // Start to load what find_conflict and add_writes need for the same arguments.
-  void prefetch_reads(HashedReads hashes, Version snapshot_version) const;
+  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const;
+  // Returns true only if each of `reads` is unwritten since its own snapshot, which is from get_floor() through
+  // `max_version`. `hashes` has each of them. Most are not parsed, so this is much faster than find_conflict.
+  bool prove_reads_current(std::string_view reads, HashedReads hashes, Version max_version) const;
+  // Start to load what prove_reads_current and add_writes need for the same arguments.
+  void prefetch_reads(HashedReads hashes) const;
   void prefetch_writes(HashedWrites hashes) const;
   // Records the packed `mutations`, and does a bounded step of pruning. `version` must not decrease.
   // Writes that exceed one step go into the backlog. `hashes` is empty, or has each of the mutations.

@@ -3,17 +3,20 @@
 
 #include <array>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "leader/conflict/key_hash.h"
+#include "tillerkv/error.h"
 
 namespace tillerkv::conflict {
 
+// A longer list is parsed by the conflict index, which can divide that work into steps.
+inline constexpr std::size_t kMaxHashedCount = 32;
+inline constexpr std::size_t kMaxHashedBytes = 4096;
+
 struct HashedRead {
-  std::uint64_t hash = 0;    // From hash_range; kInitialHash if the range has none.
-  std::uint32_t offset = 0;  // Of the read, in the packed reads of its group.
-  bool is_range = false;
+  std::uint64_t hash = 0;  // From hash_range; kInitialHash if the range has none.
+  Version snapshot_version = 0;
 };
 
 // The write of a single key.
@@ -36,33 +39,25 @@ inline HashedWrite hash_write(std::string_view key, std::uint16_t key_offset = 0
   return write;
 }
 
-// Appends the hashes of one group of packed `reads`.
-inline void hash_reads(std::string_view reads, std::vector<HashedRead>& hashes) {
-  for (ByteReader reader(reads); !reader.is_at_end();) {
-    const auto offset = static_cast<std::uint32_t>(reads.size() - reader.get_remaining().size());
-    const ReadRange range{reader.read_string(), reader.read_string()};
-    hashes.push_back({hash_range(range).value_or(kInitialHash), offset, !range.end.empty()});
-  }
+// Appends the hashes of the packed `reads`.
+inline void hash_reads(std::string_view reads, Version snapshot_version, std::vector<HashedRead>& hashes) {
+  visit_read_ranges(reads, [&](const ReadRange& range) {
+    hashes.push_back({hash_range(range).value_or(kInitialHash), snapshot_version});
+  });
 }
 
-// Replaces `hashes` by those of the packed `mutations`, which have less than 64 KiB. The result is empty if one of them
-// clears a range or has a versionstamp.
+// Replaces `hashes` by those of the packed `mutations`. The result is empty if they exceed the limits above, clear a
+// range or have a versionstamp.
 inline void hash_writes(std::string_view mutations, std::vector<HashedWrite>& hashes) {
   hashes.clear();
+  if (mutations.size() > kMaxHashedBytes) return;
   bool has_only_keys = true;
   visit_mutations(mutations, [&](const Mutation& mutation) {
     has_only_keys &=
         mutation.type != MutationType::clear_range && mutation.type != MutationType::set_versionstamped_key;
     hashes.push_back(hash_write(mutation.key, static_cast<std::uint16_t>(mutation.key.data() - mutations.data())));
   });
-  if (!has_only_keys) hashes.clear();
-}
-
-// Removes the reads of the first group from `reads`, and returns them.
-inline std::span<const HashedRead> take_read_group(std::span<const HashedRead>& reads) {
-  std::size_t count = std::min<std::size_t>(1, reads.size());
-  while (count < reads.size() && reads[count].offset != 0) ++count;
-  return std::exchange(reads, reads.subspan(count)).first(count);
+  if (!has_only_keys || hashes.size() > kMaxHashedCount) hashes.clear();
 }
 
 }  // namespace tillerkv::conflict

@@ -5,13 +5,8 @@
 namespace tillerkv {
 namespace {
 
-// The sections that a row contains.
-constexpr std::uint64_t kSessionFlag = 1;
-constexpr std::uint64_t kCallerOutcomesFlag = 2;
-constexpr std::uint64_t kOwnerFlag = 4;
-// These have no section.
-constexpr std::uint64_t kReleasedFlag = 8;
-constexpr std::uint64_t kDeletedFlag = 16;
+using namespace client_row;
+
 constexpr std::size_t kMaxHeaderBytes = 8 * kMaxVarintBytes;
 
 }  // namespace

@@ -62,6 +62,16 @@
 
 namespace tillerkv {
 
+namespace client_row {
+// The sections that a row contains.
+inline constexpr std::uint64_t kSessionFlag = 1;
+inline constexpr std::uint64_t kCallerOutcomesFlag = 2;
+inline constexpr std::uint64_t kOwnerFlag = 4;
+// These have no section.
+inline constexpr std::uint64_t kReleasedFlag = 8;
+inline constexpr std::uint64_t kDeletedFlag = 16;
+}  // namespace client_row
+
 // One row holds the session and the newest few outcomes, so that a commit writes one system row in the common case.
 // A modifying method appends the mutations of the overflow rows to `mutations`; the caller then stores encode_row().
 class ClientRecord {

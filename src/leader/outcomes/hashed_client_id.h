@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace tillerkv {
@@ -12,5 +13,17 @@ struct HashedClientId {
 };
 
 HashedClientId hash_client_id(std::string_view client_id);
+
+// For a hash table whose keys are strings, and whose lookups use a HashedClientId.
+struct ClientIdHash {
+  using is_transparent = void;
+  std::size_t operator()(const std::string& client_id) const { return hash_client_id(client_id).hash; }
+  std::size_t operator()(const HashedClientId& client) const { return client.hash; }
+};
+struct ClientIdEqual {
+  using is_transparent = void;
+  bool operator()(const std::string& left, const std::string& right) const { return left == right; }
+  bool operator()(const std::string& left, const HashedClientId& right) const { return left == right.id; }
+};
 
 }  // namespace tillerkv

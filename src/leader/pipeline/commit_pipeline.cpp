@@ -285,29 +285,44 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   PendingRequest pending = std::move(queue_.front());
   queue_.pop_front();
   const RequestView& request = *pending.request;
-  const bool has_outcomes = loaded_client_.outcomes && request.client_id == loaded_client_.client_id;
+  const bool needs_resolver = request.kind != Request::ADMIN && !restore_refusal_;
+  if (needs_resolver && try_hold_request(pending)) return true;
+  const bool is_plain = needs_resolver && request.reservation_token == 0 && !pending.has_bypassed_reservation &&
+                        !find_loaded_outcomes(request);
+  if (const Version version = is_plain ? resolver_.try_commit_plainly(request) : 0) {
+    ++commit_count_;
+    replies.emplace_back(pending.origin, PendingReply{.id = request.id, .version = version});
+  } else if (!decide_request(pending, replies)) {
+    return true;
+  }
+  if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);
+  --waiting_count_;
+  waiting_bytes_ -= pending.byte_count;
+  decided_requests_.push_back(std::move(pending.request));
+  return true;
+}
 
+Resolver::LoadedOutcomes* CommitPipeline::find_loaded_outcomes(const RequestView& request) {
+  return loaded_client_.outcomes && request.client_id == loaded_client_.client_id ? &*loaded_client_.outcomes : nullptr;
+}
+
+bool CommitPipeline::decide_request(PendingRequest& pending, std::vector<HeldReply>& replies) {
+  const RequestView& request = *pending.request;
   proto::CommitReply reply;
   if (request.kind == Request::ADMIN) {
     execute_admin(request, reply);
     update_restore_refusal();
   } else if (restore_refusal_) {
     encode_error(*restore_refusal_, *reply.mutable_error());
-  } else if (try_hold_request(pending)) {
-    return true;
-  } else if (auto missing =
-                 resolver_.decide_request(request, has_outcomes ? &*loaded_client_.outcomes : nullptr, reply)) {
+  } else if (auto missing = resolver_.decide_request(request, find_loaded_outcomes(request), reply)) {
     missing->is_lease_table ? lease_table_requests_.push_back(std::move(pending))
                             : loader_.load_client(std::move(pending), *missing);
-    return true;
+    return false;
   }
   // Also for a rejection, which a deposed leader would derive from obsolete leases.
   needs_batch_ |= request.concerns_owner_lease();
   if (request.kind == Request::OPEN_LEASE) lease_expiry_.renew_lease(request.ownership->token(), loop_.get_time());
 
-  if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);
-  --waiting_count_;
-  waiting_bytes_ -= pending.byte_count;
   if (request.kind == Request::COMMIT) count_outcome(reply);
   if (request.reservation_token != 0 || pending.has_bypassed_reservation) update_reservations(pending, reply);
   if (request.kind == Request::VALIDATE && !reply.has_error()) {
@@ -315,7 +330,6 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   } else {
     replies.emplace_back(pending.origin, make_pending_reply(request, reply));
   }
-  decided_requests_.push_back(std::move(pending.request));
   return true;
 }
 

@@ -81,6 +81,9 @@ class CommitPipeline {
   void end_expired_leases();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
+  Resolver::LoadedOutcomes* find_loaded_outcomes(const RequestView& request);
+  // Decides any request that is not held, and returns false if it has taken `pending` to wait for rows.
+  bool decide_request(PendingRequest& pending, std::vector<HeldReply>& replies);
   // Takes `pending` and returns true if it cannot be decided yet.
   bool try_hold_request(PendingRequest& pending);
   void execute_import_step(const RequestView& request, proto::CommitReply& reply);

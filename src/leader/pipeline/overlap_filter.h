@@ -33,7 +33,7 @@ class OverlapFilter {
     return has_range || shorter_prefixes_.may_contain_hash(hash);
   }
 
-  // The same for the range of `read`, if it contains a key for which may_overlap is false.
+  // The same for a read of a range that contains a key for which may_overlap is false.
   bool may_overlap(const conflict::HashedRead& read) const { return shorter_prefixes_.may_contain_hash(read.hash); }
 
  private:
@@ -48,7 +48,7 @@ class OverlapFilter {
     bool may_contain_hash(std::uint64_t hash) const { return is_positive_[hash % kSlotCount]; }
 
    private:
-    static constexpr std::size_t kSlotCount = 8192;
+    static constexpr std::size_t kSlotCount = 32768;
 
     std::bitset<kSlotCount> is_positive_;
     std::vector<std::int32_t> counts_ = std::vector<std::int32_t>(kSlotCount);

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "leader/conflict/range_filter.h"
 #include "protocol/operations.h"
 #include "protocol/ownership_rows.h"
 
@@ -12,9 +13,6 @@ namespace {
 constexpr std::size_t kBlockBytes = (std::size_t{14} << 10) - 64;
 constexpr std::size_t kMaxPackedBytes = kBlockBytes / 4;
 
-// A longer list is parsed by the conflict index, which can divide that work into steps.
-constexpr std::size_t kMaxHashedCount = 32;
-constexpr std::size_t kMaxHashedBytes = 4096;
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 
 std::size_t count_list_bytes(const RequestView& request) {
@@ -42,8 +40,8 @@ std::shared_ptr<RequestView> copy_request(const RequestView& source, std::shared
   char* target = reinterpret_cast<char*>(request + 1);
   relocate_elements(request->hashed_reads, target);
   relocate_elements(request->hashed_writes, target);
-  for (std::string_view* field : {&request->client_id, &request->read_groups, &request->mutations, &request->annotation,
-                                  &request->writes.keys, &request->writes.values, &request->reads}) {
+  for (std::string_view* field : {&request->client_id, &request->mutations, &request->annotation, &request->writes.keys,
+                                  &request->writes.values, &request->reads, &request->read_groups}) {
     *field = {target, field->copy(target, field->size())};
     target += field->size();
   }
@@ -65,34 +63,34 @@ PendingRequest wrap_request(std::shared_ptr<RequestView> request, std::size_t pa
 }  // namespace
 
 RequestView view_request(const proto::CommitRequest& request) {
-  RequestView view{.id = request.id(),
-                   .sequence = request.sequence(),
-                   .generation = request.generation(),
-                   .snapshot_version = request.snapshot_version(),
-                   .delivered_first = request.delivered_first(),
-                   .delivered_last = request.delivered_last(),
+  RequestView view{.snapshot_version = request.snapshot_version(),
                    .session_token = request.session_token(),
-                   .reservation_token = request.reservation_token(),
                    .reservation_ms = request.reservation_ms(),
                    .run_age_us = request.run_age_us(),
                    .call_timeout_ms = request.call_timeout_ms(),
-                   .keeps_reservation = request.keeps_reservation(),
                    .timeout_ms = request.timeout_ms(),
-                   .kind = request.kind(),
-                   .client_id = request.client_id(),
-                   .reads = request.reads(),
-                   .mutations = request.mutations(),
                    .read_groups = request.read_groups(),
-                   .annotation = request.annotation(),
                    .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
                    .ownership = is_lease_request(request.kind()) ? &request.ownership() : nullptr,
                    .lease_id = request.ownership().lease_id(),
                    .expected_owner_id = request.ownership().expected_owner_id(),
-                   .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
-  view.needs_conflict_version = request.needs_conflict_version();
-  view.client_hash = hash_client_id(view.client_id).hash;
-  view.is_pipelined = request.is_pipelined();
-  view.needs_history = request.needs_history();
+                   .id = request.id(),
+                   .sequence = request.sequence(),
+                   .generation = request.generation(),
+                   .delivered_first = request.delivered_first(),
+                   .delivered_last = request.delivered_last(),
+                   .reservation_token = request.reservation_token(),
+                   .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size()),
+                   .client_hash = hash_client_id(request.client_id()).hash,
+                   .client_id = request.client_id(),
+                   .reads = request.reads(),
+                   .mutations = request.mutations(),
+                   .annotation = request.annotation(),
+                   .kind = request.kind(),
+                   .keeps_reservation = request.keeps_reservation(),
+                   .needs_conflict_version = request.needs_conflict_version(),
+                   .is_pipelined = request.is_pipelined(),
+                   .needs_history = request.needs_history()};
   visit_mutations(view.mutations, [&](const Mutation& mutation) {
     view.has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
   });
@@ -136,22 +134,29 @@ PendingRequest RequestPacker::pack_request(proto::CommitRequest& request, const 
     block_ = std::make_shared_for_overwrite<std::uint64_t[]>(kBlockBytes / kWordBytes);
     used_bytes_ = 0;
   }
-  return wrap_request(copy_request(view, block_, std::exchange(used_bytes_, used_bytes_ + size) / kWordBytes), size);
+  const std::size_t word_index = std::exchange(used_bytes_, used_bytes_ + size) / kWordBytes;
+  return wrap_request(copy_request(view, block_, word_index), size - view.reads.size() - view.read_groups.size());
 }
 
 void RequestPacker::hash_keys(RequestView& request) {
-  if (request.reads.size() <= kMaxHashedBytes) {
+  if (request.reads.size() <= conflict::kMaxHashedBytes) {
     hashed_reads_.clear();
-    request.get_grouped_reads().visit_groups([this](const ReadOrigin& /*origin*/, std::string_view reads) {
-      conflict::hash_reads(reads, hashed_reads_);
+    request.get_grouped_reads().visit_groups([this](const ReadOrigin& origin, std::string_view reads) {
+      conflict::hash_reads(reads, origin.number, hashed_reads_);
       return true;
     });
-    if (hashed_reads_.size() <= kMaxHashedCount) request.hashed_reads = hashed_reads_;
+    if (hashed_reads_.size() <= conflict::kMaxHashedCount) request.hashed_reads = hashed_reads_;
   }
-  if (request.mutations.size() <= kMaxHashedBytes) {
-    conflict::hash_writes(request.mutations, hashed_writes_);
-    if (hashed_writes_.size() <= kMaxHashedCount) request.hashed_writes = hashed_writes_;
-  }
+  conflict::hash_writes(request.mutations, hashed_writes_);
+  request.hashed_writes = hashed_writes_;
+  if (!request.is_hashed()) return;
+  visit_read_ranges(request.reads, [&](const ReadRange& read) {
+    if (read.end.empty()) return;
+    for (const conflict::HashedWrite& write : hashed_writes_) {
+      request.has_written_scan |=
+          conflict::contains_key(read, request.mutations.substr(write.key_offset, write.key_size));
+    }
+  });
 }
 
 PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {

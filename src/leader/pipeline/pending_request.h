@@ -24,48 +24,49 @@ class ReadCheck;
 // Identifies the node that sent a request to the leader.
 using OriginId = std::uint64_t;
 
-// The fields of a valid proto::CommitRequest. It owns no memory.
+// The fields of a valid proto::CommitRequest, and what an I/O thread derives from them. It owns no memory.
 struct RequestView {
-  std::uint64_t id = 0;
-  std::uint64_t sequence = 0;
-  std::uint64_t generation = 0;
   Version snapshot_version = 0;
-  std::uint64_t delivered_first = 0;
-  std::uint64_t delivered_last = 0;
   std::uint64_t session_token = 0;
-  std::uint64_t reservation_token = 0;
   std::uint32_t reservation_ms = 0;
   std::uint32_t run_age_us = 0;
   std::uint32_t call_timeout_ms = 0;
-  bool keeps_reservation = false;
   std::uint32_t timeout_ms = 0;
-  proto::CommitRequest::Kind kind = proto::CommitRequest::COMMIT;
-  std::string_view client_id;
-  std::string_view reads;
-  std::string_view mutations;  // Packed. They lack their values if `writes` is set.
-  WriteList writes;            // The same mutations, as the log stores them.
   std::string_view read_groups;
-  std::string_view annotation;
   const proto::AdminRequest* admin = nullptr;          // Set for the kind ADMIN.
   const proto::OwnershipRequest* ownership = nullptr;  // Set if is_lease_request(kind).
   std::uint64_t lease_id = 0;                          // Not 0 for a claim and for a release.
   std::uint64_t expected_owner_id = 0;
 
-  // Derived from `mutations`.
+  // The decision of a plain commit reads only the fields from here on.
+  std::uint64_t id = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t generation = 0;
+  std::uint64_t delivered_first = 0;
+  std::uint64_t delivered_last = 0;
+  std::uint64_t reservation_token = 0;
   std::uint64_t mutation_hash = 0;
-  bool has_versionstamp = false;
-
-  // Here they take no space of their own.
+  std::uint64_t client_hash = 0;
+  std::string_view client_id;
+  std::string_view reads;
+  std::string_view mutations;  // Packed. They lack their values if `writes` is set.
+  WriteList writes;            // The same mutations, as the log stores them.
+  std::string_view annotation;
+  // Each is empty, or has all of `reads` or of `mutations`. A read that names a sequence has it as its version.
+  std::span<const conflict::HashedRead> hashed_reads;
+  std::span<const conflict::HashedWrite> hashed_writes;
+  proto::CommitRequest::Kind kind = proto::CommitRequest::COMMIT;
+  // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
+  std::uint32_t sorted_read_count = 0;
+  bool keeps_reservation = false;
   bool needs_conflict_version = false;
   bool is_pipelined = false;
   bool needs_history = false;
-  // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
-  std::uint32_t sorted_read_count = 0;
-  std::uint64_t client_hash = 0;
-  // Each is empty, or has all of `reads` or of `mutations`.
-  std::span<const conflict::HashedRead> hashed_reads;
-  std::span<const conflict::HashedWrite> hashed_writes;
+  bool has_versionstamp = false;
+  bool has_written_scan = false;  // With hashed_writes: one of them is within a range of `reads`.
 
+  // Whether it writes, and all its keys are hashed.
+  bool is_hashed() const { return !hashed_writes.empty() && (!hashed_reads.empty() || reads.empty()); }
   HashedClientId get_client() const { return {client_id, client_hash}; }
   bool concerns_owner_lease() const { return ownership != nullptr || lease_id != 0; }
   GroupedReads get_grouped_reads() const { return {reads, read_groups, snapshot_version, sequence}; }
@@ -83,7 +84,7 @@ struct PendingRequest {
   std::shared_ptr<RequestView> request;  // It also owns what the view points to.
   std::uint32_t connection_id = 0;       // See ListedRequest.
   std::uint32_t byte_count = 0;          // Of the request's lists and annotation.
-  std::uint16_t packed_size = 0;         // Not 0 if the view and its data take this many bytes of a shared block.
+  std::uint16_t packed_size = 0;         // In a shared block: the bytes of the view and its data, up to `reads`.
   bool is_commit = false;                // The kind is COMMIT.
   bool has_bypassed_reservation = false;
   bool has_met_long_reservation = false;

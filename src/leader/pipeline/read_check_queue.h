@@ -25,7 +25,7 @@ class ReadCheckQueue {
   }
   bool should_hold_request(const PendingRequest& pending) const {
     const RequestView& request = *pending.request;
-    return holds_client(request.client_id) || (!request.reads.empty() && index_.has_backlog()) ||
+    return holds_client(request.client_id) || (index_.has_backlog() && !request.reads.empty()) ||
            (has_many_reads(request) && needs_check(pending));
   }
   void hold_request(PendingRequest&& pending);

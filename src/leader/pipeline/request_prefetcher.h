@@ -20,20 +20,15 @@ class RequestPrefetcher {
     const ClientCache& clients = resolver_.get_client_cache();
     const ConflictIndex& index = resolver_.get_conflict_index();
     advance_stage(byte_count_, 24, 1, [](const PendingRequest& pending) {
-      prefetch_bytes(pending.request.get(), std::min<std::size_t>(pending.packed_size, kMaxPrefetchBytes));
+      const std::size_t size = std::clamp<std::size_t>(pending.packed_size, sizeof(RequestView), kMaxPrefetchBytes);
+      prefetch_bytes(&pending.request->id, size - offsetof(RequestView, id));
     });
     // A large client cache misses the TLB, and a prefetch waits for its page walk. Those of one group overlap.
     advance_stage(index_count_, 20, 8, [&](const auto& next) { clients.prefetch_index(next.request->get_client()); });
     advance_stage(entry_count_, 12, 8, [&](const auto& next) { clients.prefetch_entry(next.request->get_client()); });
     advance_stage(read_count_, 4, 1, [&](const PendingRequest& pending) {
-      const RequestView& request = *pending.request;
-      std::span<const conflict::HashedRead> reads = request.hashed_reads;
-      request.get_grouped_reads().visit_groups([&](const ReadOrigin& origin, std::string_view /*packed*/) {
-        // A sequence is above every version, and names a recent one.
-        index.prefetch_reads(conflict::take_read_group(reads), origin.number);
-        return !reads.empty();
-      });
-      index.prefetch_writes(request.hashed_writes);
+      index.prefetch_reads(pending.request->hashed_reads);
+      index.prefetch_writes(pending.request->hashed_writes);
     });
   }
 

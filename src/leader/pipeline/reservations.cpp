@@ -86,7 +86,7 @@ Reservations::Priority Reservations::get_priority(const PendingRequest& pending,
 bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
   if (!refused_commits_.is_empty() && try_refuse_successor(pending, now)) return true;
   if (held_sessions_.empty() || !is_session_commit(*pending.request)) return false;
-  const auto session = held_sessions_.find(pending.request->client_id);
+  const auto session = held_sessions_.find(pending.request->get_client());
   if (session == held_sessions_.end() || !is_safeguard_enabled("hold_session_successors")) return false;
   count_probe("commit_held_behind_session");
   Reservation& reservation = *session->second;
@@ -116,6 +116,7 @@ bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
 
 bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   const RequestView& request = *pending.request;
+  if (!may_compete(request)) return false;
   const std::vector<Reservation*>& competitors = find_competitors(request);
   if (competitors.empty()) return false;
   Priority priority = get_priority(pending, now);
@@ -145,7 +146,7 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
     return true;
   }
   count_probe("commit_held_by_reservation");
-  if (is_session_commit(request)) held_sessions_.emplace(request.client_id, blocker);
+  if (is_session_commit(request)) held_sessions_.emplace(std::string(request.client_id), blocker);
   hold_request(pending, *blocker);
   return true;
 }
@@ -163,15 +164,13 @@ Reservations::Reservation* Reservations::find_blocker(const std::vector<Reservat
 }
 
 bool Reservations::may_compete(const RequestView& request) const {
-  if (request.hashed_writes.empty() || (request.hashed_reads.empty() && !request.reads.empty())) return true;
-  return std::ranges::any_of(request.hashed_writes, [this](const auto& write) { return filter_.may_overlap(write); }) ||
-         std::ranges::any_of(request.hashed_reads,
-                             [this](const auto& read) { return read.is_range && filter_.may_overlap(read); });
+  const auto may_overlap = [this](const auto& hashed) { return filter_.may_overlap(hashed); };
+  return !request.is_hashed() || std::ranges::any_of(request.hashed_writes, may_overlap) ||
+         (request.has_written_scan && std::ranges::any_of(request.hashed_reads, may_overlap));
 }
 
 const std::vector<Reservations::Reservation*>& Reservations::find_competitors(const RequestView& request) {
   competitors_.clear();
-  if (!may_compete(request)) return competitors_;
   const auto find_overlaps = [this](std::string_view begin, std::string_view end, bool needs_scan) {
     if (competitors_.size() >= kMaxLookupCount || !filter_.may_overlap({begin, end})) return;
     matches_.clear();
@@ -388,7 +387,7 @@ void Reservations::release_requests(Reservation& reservation) {
     if (is_session_commit(*pending.request)) {
       Instant& session_time = session_times.try_emplace(pending.request->client_id, time).first->second;
       time = session_time = std::max(time, session_time);
-      const auto session = held_sessions_.find(pending.request->client_id);
+      const auto session = held_sessions_.find(pending.request->get_client());
       if (session != held_sessions_.end()) held_sessions_.erase(session);
     }
     ordered_requests.emplace_back(time, &pending);

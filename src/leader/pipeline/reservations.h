@@ -80,9 +80,6 @@ class Reservations {
   using Token = std::uint64_t;
   using Priority = std::pair<Instant, Token>;  // The lowest goes first.
   struct Reservation;
-  struct ClientIdHash : absl::Hash<std::string_view> {
-    using is_transparent = void;
-  };
 
   struct ReservedRange : IndexedRange {
     Reservation* reservation = nullptr;
@@ -135,7 +132,7 @@ class Reservations {
   std::set<std::pair<Instant, Token>> timers_;
   std::set<std::pair<std::string_view, Priority>> owner_sessions_;
   // The reservation that holds a session's commits, by client ID.
-  absl::flat_hash_map<std::string, Reservation*, ClientIdHash, std::equal_to<>> held_sessions_;
+  absl::flat_hash_map<std::string, Reservation*, ClientIdHash, ClientIdEqual> held_sessions_;
   std::vector<Refusal> refusals_;
   RefusedCommits refused_commits_;
   std::vector<IndexedRange*> matches_;

@@ -3,19 +3,13 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "leader/outcomes/outcome_reply.h"
+#include "leader/outcomes/steady_row.h"
 #include "leader/ownership/ownership_rules.h"
 
 namespace tillerkv {
 namespace {
 
 using Request = proto::CommitRequest;
-
-// An entry holds either user mutations or system mutations.
-bool is_system_entry(std::string_view mutations) {
-  ByteReader reader(mutations);
-  reader.read_varint();
-  return reader.read_string().starts_with(kSystemRowPrefix);
-}
 
 template <typename... Args>
 void set_error(proto::CommitReply& reply, ErrorCode code, fmt::format_string<Args...> format, Args&&... args) {
@@ -83,16 +77,23 @@ void Resolver::replay_record(const LogRecord& record, bool is_committed) {
   committed_version_ = sealed_version_ = header.last_version;
   assigned_version_ = std::max(header.last_version, min_index_version);
   if (is_committed) durable_version_ = header.last_version;
-  record.visit_entries([&](Version version, std::string_view mutations) {
-    last_write_version_ = version;
-    if (!is_system_entry(mutations)) {
-      return conflict_index_.add_writes(mutations, std::max(version, min_index_version));
+  decode_entries(
+      record.get_entries(),
+      [&](const CommitEntry& commit) {
+        last_write_version_ = commit.version;
+        replay_buffer_.add_commit(commit.writes.keys, std::max(commit.version, min_index_version), conflict_index_);
+      },
+      [this](const Mutation& mutation) { append_mutation(replayed_system_mutations_, mutation); });
+  replay_buffer_.flush_commits(conflict_index_);
+  if (!replayed_system_mutations_.empty()) {
+    last_write_version_ = header.last_version;
+    cache_system_rows(replayed_system_mutations_, header.last_version);
+    if (!is_committed) {
+      record_client_ids(replayed_system_mutations_);
+      uncommitted_rows_.emplace_back(header.last_version, std::exchange(written_client_ids_, {}));
     }
-    cache_system_rows(mutations, version);
-    if (is_committed) return;
-    record_client_ids(mutations);
-    uncommitted_rows_.emplace_back(header.last_version, std::exchange(written_client_ids_, {}));
-  });
+    replayed_system_mutations_.clear();
+  }
   leases_.set_committed_version(durable_version_);
   advance_history(header.last_version, header.history_time_ms);
 }
@@ -312,6 +313,24 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
   return std::nullopt;
 }
 
+Version Resolver::try_commit_plainly(const RequestView& request) {
+  // The row of a pipeline is written once for each batch.
+  if (request.kind != Request::COMMIT || !request.is_hashed() || request.is_pipelined) return 0;
+  const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(request.get_client());
+  SteadyRow row;
+  if (!entry || !row.read_row(entry->row, request)) return 0;
+  if (row.get_lease_id() != 0 && !(leases_.is_loaded() && leases_.is_live(row.get_lease_id()))) return 0;
+  if (blocked_ranges_ && (find_blocked_system_rows() || find_blocked_write(request))) return 0;
+  if (!prove_reads_current(request)) return 0;
+  count_probe("commit_decided_plainly");
+  const Version version = commit_mutations(request);
+  SteadyRow::Buffer buffer;
+  const std::string_view next_row = row.encode_row(request, version, buffer);
+  write_client_row(request.client_id, next_row);
+  client_cache_.put_entry(request.get_client(), {next_row, sealed_version_ + 1}, durable_version_);
+  return version;
+}
+
 void Resolver::write_client_row(std::string_view client_id, std::string_view row) {
   log_system_mutations();
   entries_.add_client_row(client_id, row);
@@ -454,10 +473,15 @@ Resolver::ReadGroups Resolver::resolve_read_groups(const RequestView& request) c
   return groups;
 }
 
+bool Resolver::prove_reads_current(const RequestView& request) const {
+  return request.reads.empty() ||
+         (!request.hashed_reads.empty() &&
+          conflict_index_.prove_reads_current(request.reads, request.hashed_reads, committed_version_));
+}
+
 bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply, const ClientRecord* record) const {
-  ConflictIndex::HashedReads remaining_hashes = request.hashed_reads;
+  if (prove_reads_current(request)) return true;
   return request.get_grouped_reads().visit_groups([&](const ReadOrigin& origin, std::string_view reads) {
-    const ConflictIndex::HashedReads hashes = conflict::take_read_group(remaining_hashes);
     if (origin.is_sequence && !is_safeguard_enabled("sequence_read_check")) return true;
     const std::optional<Version> version = resolve_origin(origin, record);
     if (!version) {
@@ -471,12 +495,11 @@ bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply
                 committed_version_);
       return false;
     }
-    return check_read_group(request, {reads, *version}, hashes, reply);
+    return check_read_group(request, {reads, *version}, reply);
   });
 }
 
-bool Resolver::check_read_group(const RequestView& request, const ReadGroup& group, ConflictIndex::HashedReads hashes,
-                                proto::CommitReply& reply) const {
+bool Resolver::check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const {
   const Version snapshot_version = group.version;
   if (snapshot_version < conflict_index_.get_floor() && is_safeguard_enabled("conflict_floor")) {
     count_probe("snapshot_below_conflict_floor");
@@ -484,7 +507,7 @@ bool Resolver::check_read_group(const RequestView& request, const ReadGroup& gro
               snapshot_version, conflict_index_.get_floor());
     return false;
   }
-  const auto conflict = conflict_index_.find_conflict(group.reads, snapshot_version, hashes);
+  const auto conflict = conflict_index_.find_conflict(group.reads, snapshot_version);
   if (!conflict) return true;
   if (is_rolled_back(conflict->version)) {
     count_probe("conflict_with_rolled_back_write");
@@ -509,8 +532,8 @@ bool Resolver::check_read_group(const RequestView& request, const ReadGroup& gro
   return false;
 }
 
-bool Resolver::check_writes(const RequestView& request, proto::CommitReply& reply) const {
-  if (!blocked_ranges_) return true;
+const BlockedRanges::Entry* Resolver::find_blocked_write(const RequestView& request) const {
+  if (!blocked_ranges_) return nullptr;
   const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, assigned_version_ + 1) : "";
   const BlockedRanges::Entry* blocked = nullptr;
   visit_mutations(request.has_versionstamp ? stamped : request.mutations, [&](const Mutation& mutation) {
@@ -518,6 +541,11 @@ bool Resolver::check_writes(const RequestView& request, proto::CommitReply& repl
     if (blocked || (is_range && mutation.key >= mutation.operand)) return;
     blocked = blocked_ranges_->find_overlap(mutation.key, is_range ? mutation.operand : "");
   });
+  return blocked;
+}
+
+bool Resolver::check_writes(const RequestView& request, proto::CommitReply& reply) const {
+  const BlockedRanges::Entry* blocked = find_blocked_write(request);
   if (blocked) encode_error(blocked->rejection, *reply.mutable_error());
   return blocked == nullptr;
 }

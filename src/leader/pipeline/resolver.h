@@ -23,6 +23,7 @@
 #include "common/restore_state.h"
 #include "common/version_timeline.h"
 #include "leader/conflict/conflict_index.h"
+#include "leader/conflict/replay_buffer.h"
 #include "leader/leader_options.h"
 #include "leader/outcomes/client_cache.h"
 #include "leader/outcomes/client_record.h"
@@ -77,6 +78,9 @@ class Resolver {
   // `loaded` is null, or has been passed with every request of this client since it was read. It is kept current.
   std::optional<MissingRows> decide_request(const RequestView& request, LoadedOutcomes* loaded,
                                             proto::CommitReply& reply);
+  // Does the same for the common case, from the request's hashes: the next commit of a SteadyRow, whose reads are
+  // current. Returns its version. Otherwise it changes nothing and returns 0, and decide_request must follow.
+  Version try_commit_plainly(const RequestView& request);
   // Sets the error of `reply` and returns false if the reads of `request` are not current.
   // `record` is needed if they name sequences.
   bool check_reads(const RequestView& request, proto::CommitReply& reply, const ClientRecord* record = nullptr) const;
@@ -156,10 +160,11 @@ class Resolver {
   bool open_session(const RequestView& request, Version write_version, ClientRecord& record, proto::CommitReply& reply);
   void record_owner_change(std::string_view client_id, std::uint64_t old_lease_id, const ClientRecord& record);
 
-  bool check_read_group(const RequestView& request, const ReadGroup& group, ConflictIndex::HashedReads hashes,
-                        proto::CommitReply& reply) const;
+  bool prove_reads_current(const RequestView& request) const;
+  bool check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const;
   // Sets the error of `reply` and returns false if `request`, as the next commit, would write to a blocked range.
   bool check_writes(const RequestView& request, proto::CommitReply& reply) const;
+  const BlockedRanges::Entry* find_blocked_write(const RequestView& request) const;
   // Returns the client's row or else its tombstone, or nothing if the store must be read.
   std::optional<ClientCache::Entry> find_client_entry(const HashedClientId& client);
   void write_tombstone(std::string_view client_id, std::string_view row);
@@ -196,6 +201,8 @@ class Resolver {
   std::string written_client_ids_;  // Strings, one for each client row in entries_.
   // The open batch writes the rows of these clients when it is sealed: once, however many commits of a pipeline it has.
   std::set<std::string, std::less<>> deferred_client_ids_;
+  conflict::ReplayBuffer replay_buffer_;
+  std::string replayed_system_mutations_;
   std::string key_buffer_;
   std::string row_buffer_;
 };

@@ -171,7 +171,11 @@ class Workload {
     const RequestView& request = *pending.request;
     proto::CommitReply reply;
     std::optional<Resolver::LoadedOutcomes> loaded;
-    while (const auto missing = leader_->decide_request(request, loaded ? &*loaded : nullptr, reply)) {
+    reply.set_version(leader_->try_commit_plainly(request));
+    if (reply.version() != 0) ++event_counts["plain_commit"];
+    while (reply.version() == 0) {
+      const auto missing = leader_->decide_request(request, loaded ? &*loaded : nullptr, reply);
+      if (!missing) break;
       load_rows(request, missing->entry && !missing->is_tombstone_key, loaded);
     }
     reservations_.handle_decision(pending, reply, now_);
@@ -307,7 +311,7 @@ TEST_P(DecisionEquivalenceTest, HashedRequestsGetSameRepliesAndRecordsAsInReleas
   EXPECT_EQ(digest, kReleaseDigests[GetParam()]);
   EXPECT_GT(workload.event_counts["success"], kRequestCount / 3);
   for (const char* name : {"conflict", "aborted", "session_fenced", "sequence_reused", "outcome_discarded", "hold",
-                           "cache_miss", "overflow_read", "rollback"}) {
+                           "plain_commit", "cache_miss", "overflow_read", "rollback"}) {
     EXPECT_GT(workload.event_counts[name], 0) << name;
   }
   // The small conflict indexes exceed their budgets.
