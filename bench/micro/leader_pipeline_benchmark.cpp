@@ -202,7 +202,7 @@ class Leader {
                }),
         pipeline_(loop_, store_, store_, store_, options_, resolver_, commit_point_,
                   [this](OriginId origin, PendingReply& reply) { peers_.send_reply(origin, std::move(reply)); }),
-        peers_(host, loop_, {}, options_.io_thread_count,
+        peers_(host, loop_, {}, options_,
                {.handle_open = [] {},
                 .handle_close = [](ChannelId) {},
                 .handle_request = [this](const PeerService::Peer&,
