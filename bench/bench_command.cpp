@@ -25,8 +25,13 @@ void add_data_options(CLI::App& command, BenchOptions& options) {
   auto* load_only = command.add_flag("--load-only", options.is_load_only, "Load the data and exit");
   command.add_flag("--key-order", options.loads_in_key_order, "Load the actors in key order, as a restore does");
   auto* skip = command.add_flag("--skip-verification", options.skips_verification, "Do not verify after the run");
-  command.add_flag("--verify-only", options.is_verify_only, "Verify the data of all finished runs and exit")
-      ->excludes(load_only, skip);
+  auto* verify_only =
+      command.add_flag("--verify-only", options.is_verify_only, "Verify the data of all finished runs and exit")
+          ->excludes(load_only, skip);
+  command
+      .add_flag("--partial-totals", options.has_partial_totals,
+                "Scan only this part's actors; each of the reported differences must sum to 0 mod 2^64 over all parts")
+      ->needs(verify_only);
 }
 
 void add_traffic_options(CLI::App& command, BenchOptions& options) {
@@ -52,8 +57,13 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
   auto* part =
       cli::add_part_option(command, options.part_index, options.part_count,
                            "Load or verify part I of N of the data, or run the actors with actor_id mod N = I");
-  command.add_option("--start-time", options.start_unix_seconds, "Unix time at which the traffic starts")
-      ->check(CLI::Range(0.0, 4e9));
+  auto* start_time =
+      command.add_option("--start-time", options.start_unix_seconds, "Unix time at which the traffic starts")
+          ->check(CLI::Range(0.0, 4e9));
+  command
+      .add_option("--await-start", options.awaited_run_name,
+                  "Name of a run in parts: print `ready`, then read the start time from standard input")
+      ->excludes(start_time);
   command.add_flag("--single-actor", options.has_single_actor, "Run update_state on one actor, as fast as it can")
       ->excludes(rate, concurrency, threads, part);
 }

@@ -112,14 +112,14 @@ std::uint64_t count_differences(const std::vector<KeyValue>& expected_rows, cons
   return difference_count;
 }
 
-// Each guild has its own snapshot, so that reading terabytes keeps no old version alive.
+// The rows never change, so each batch has its own snapshot. One for a guild could outlast the retention of versions.
 Future<void> verify_guild(Database client, DataSet data_set, std::uint32_t guild,
                           std::atomic<std::uint64_t>& wrong_row_count) {
-  const Result<Snapshot> snapshot = co_await client.snapshot({.timeout = kLoadTimeout});
-  if (!snapshot) co_return std::unexpected(snapshot.error());
   const std::uint64_t end_row = get_first_row(data_set, guild + 1);
   for (std::uint64_t begin = get_first_row(data_set, guild); begin < end_row; begin += kRowsPerBatch) {
     const std::uint64_t end = std::min(begin + kRowsPerBatch, end_row);
+    const Result<Snapshot> snapshot = co_await client.snapshot({.timeout = kLoadTimeout});
+    if (!snapshot) co_return std::unexpected(snapshot.error());
     const Result<ReadResult> result = co_await snapshot->read(list_batch_ranges(data_set, begin, end));
     if (!result) co_return std::unexpected(result.error());
     wrong_row_count += count_differences(generate_batch(data_set, begin, end), *result);

@@ -37,8 +37,10 @@ Result<void> validate_options(const BenchOptions& options) {
     return make_error(ErrorCode::invalid_argument, "--long-transactions needs a --duration of at least {}",
                       to_seconds(kLongTransactionDuration));
   }
-  if (options.uses_owner_leases && options.part_count > 1 && !options.start_unix_seconds) {
-    return make_error(ErrorCode::invalid_argument, "--owner-leases needs the same --start-time in all {} parts",
+  if (options.uses_owner_leases && options.part_count > 1 && !options.start_unix_seconds &&
+      options.awaited_run_name.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--owner-leases needs the same --start-time or --await-start in all {} parts",
                       options.part_count);
   }
   // Appending creates the files without erasing them.
@@ -113,8 +115,12 @@ class Benchmark {
   Result<void> verify_data(std::int64_t expected_counter_sum) {
     fmt::print(stderr, "verifying\n");
     is_verified_ = false;
-    // The totals need all live rows at one version.
-    if (options_.part_index == 0) {
+    if (options_.has_partial_totals) {
+      Totals totals(data_set_);
+      RETURN_IF_ERROR(scan_part(clients_, options_, totals));
+      report_["differences"] =
+          totals.compute_differences(options_.part_index == 0, expected_counter_sum, expected_checksum_);
+    } else if (options_.part_index == 0) {
       Totals totals(data_set_);
       RETURN_IF_ERROR(scan_data(clients_, data_set_, totals));
       report_["counter_sum"] = totals.get_counter_sum();
@@ -127,6 +133,8 @@ class Benchmark {
       failures_.push_back(fmt::format("{} archive rows are missing, changed or unexpected", *wrong_row_count));
     }
     is_verified_ = failures_.empty();
+    // Only the sums over all parts can confirm the data.
+    if (options_.has_partial_totals && failures_.empty()) is_verified_.reset();
     return {};
   }
 

@@ -26,7 +26,7 @@ Engine::Engine(EventLoop& loop, EventLoop& renewal_loop, const BenchOptions& opt
       options_(options),
       actor_probabilities_(actor_probabilities),
       all_actors_(all_actors),
-      name_prefix_(fmt::format("bench/{}/", options.start_unix_seconds.value_or(0))),
+      name_prefix_(fmt::format("bench/{}/", options.get_run_name())),
       random_(Random(seed).draw_bits() + options.part_index) {}
 
 Future<void> Engine::prepare() {

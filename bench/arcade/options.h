@@ -21,6 +21,7 @@ struct BenchOptions {
   bool is_load_only = false;
   bool loads_in_key_order = false;
   bool is_verify_only = false;
+  bool has_partial_totals = false;  // Requires is_verify_only.
   bool skips_verification = false;
 
   double rate = 2'000;
@@ -44,6 +45,7 @@ struct BenchOptions {
   std::uint32_t part_index = 0;
   std::uint32_t part_count = 1;
   std::optional<double> start_unix_seconds;
+  std::string awaited_run_name;  // Unless it is empty, the start time follows on standard input.
 
   std::string timeline_path;
   std::string fault_times_path;
@@ -53,6 +55,11 @@ struct BenchOptions {
   DataSet get_data_set() const {
     return {actor_count, static_cast<std::uint32_t>((cold_bytes_per_actor + kArchiveRowBytes - 1) / kArchiveRowBytes),
             values == "json" ? ValueKind::json : ValueKind::random};
+  }
+
+  // The same in all parts of one run, and different between runs.
+  std::string get_run_name() const {
+    return awaited_run_name.empty() ? fmt::format("{}", start_unix_seconds.value_or(0)) : awaited_run_name;
   }
 
   // The actors with lower IDs act.

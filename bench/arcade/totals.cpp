@@ -42,4 +42,21 @@ std::vector<std::string> Totals::find_violations(std::int64_t expected_counter_s
   return violations;
 }
 
+std::map<std::string, std::uint64_t> Totals::compute_differences(bool is_first_part, std::int64_t expected_counter_sum,
+                                                                 std::optional<std::uint64_t> expected_checksum) const {
+  const std::uint64_t weight = is_first_part ? 1 : 0;
+  std::uint64_t item_hash = 0;
+  for (std::uint64_t item_id = 0; item_id < is_item_seen_.size(); ++item_id) {
+    item_hash += XXH3_64bits(&item_id, sizeof(item_id)) * (is_item_seen_[item_id] - weight);
+  }
+  std::map<std::string, std::uint64_t> differences{{"item_hash", item_hash},
+                                                   {"duplicate_items", duplicate_item_count_},
+                                                   {"invalid_rows", invalid_row_count_},
+                                                   {"wallets", wallet_count_ - weight * actor_count_},
+                                                   {"gold", gold_sum_ - weight * actor_count_ * kInitialGold},
+                                                   {"state_counters", counter_sum_ - weight * expected_counter_sum}};
+  if (expected_checksum) differences["checksum"] = checksum_ - weight * *expected_checksum;
+  return differences;
+}
+
 }  // namespace tillerkv::bench

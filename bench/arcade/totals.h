@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,6 +23,10 @@ class Totals {
   // Returns one message for each invariant that does not hold.
   std::vector<std::string> find_violations(std::int64_t expected_counter_sum,
                                            std::optional<std::uint64_t> expected_checksum) const;
+  // For the rows of one of several parts. Each difference sums to 0 modulo 2^64 over all parts if the invariants hold.
+  // The first part subtracts the expected values.
+  std::map<std::string, std::uint64_t> compute_differences(bool is_first_part, std::int64_t expected_counter_sum,
+                                                           std::optional<std::uint64_t> expected_checksum) const;
 
  private:
   std::int64_t actor_count_;

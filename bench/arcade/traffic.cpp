@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iostream>
 #include <thread>
 #include <tuple>
 
@@ -88,9 +89,15 @@ Result<void> prepare_workers(WorkerGroup& workers) {
 // Returns the monotonic time of the start, shortly before it.
 Result<Instant> wait_for_start(const BenchOptions& options, TrafficResult& result) {
   constexpr Duration kLeadTime = 10ms;
+  std::optional<double> start_unix_seconds = options.start_unix_seconds;
+  if (!options.awaited_run_name.empty() && !(std::cout << "ready\n"
+                                                       << std::flush &&
+                                             std::cin >> start_unix_seconds.emplace())) {
+    return make_error(ErrorCode::invalid_argument, "--await-start expected a Unix time on standard input");
+  }
   const Instant now = std::chrono::steady_clock::now();
   const double now_unix_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch());
-  result.start_unix_seconds = options.start_unix_seconds.value_or(now_unix_seconds + to_seconds(kLeadTime));
+  result.start_unix_seconds = start_unix_seconds.value_or(now_unix_seconds + to_seconds(kLeadTime));
   const Duration delay = convert_seconds(result.start_unix_seconds - now_unix_seconds);
   if (delay < Duration()) {
     return make_error(ErrorCode::timeout, "--start-time passed {:.1f} s before the benchmark was ready",

@@ -37,6 +37,12 @@ Future<void> scan_guild(Snapshot snapshot, DataSet data_set, std::uint32_t guild
   co_return {};
 }
 
+Future<void> scan_newest_guild(Database client, DataSet data_set, std::uint32_t guild, Totals& totals) {
+  const Result<Snapshot> snapshot = co_await client.snapshot({.timeout = kScanTimeout});
+  if (!snapshot) co_return std::unexpected(snapshot.error());
+  co_return co_await scan_guild(*snapshot, data_set, guild, totals);
+}
+
 }  // namespace
 
 Result<void> scan_data(std::span<const Database> clients, const DataSet& data_set, Totals& totals) {
@@ -51,6 +57,16 @@ Result<void> scan_data(std::span<const Database> clients, const DataSet& data_se
   return run_in_parallel(clients, get_guild_count(data_set), "scanning", [&](std::size_t client, std::size_t index) {
     // In key order, all reads would go to the servers of one shard.
     return scan_guild(snapshots[client], data_set, index * kGuildStride % get_guild_count(data_set), totals);
+  });
+}
+
+Result<void> scan_part(std::span<const Database> clients, const BenchOptions& options, Totals& totals) {
+  const DataSet data_set = options.get_data_set();
+  const std::size_t guild_count = get_guild_count(data_set);
+  const std::size_t task_count = (guild_count + options.part_count - 1 - options.part_index) / options.part_count;
+  return run_in_parallel(clients, task_count, "scanning", [&](std::size_t client, std::size_t index) {
+    const std::size_t guild = (index * options.part_count + options.part_index) * kGuildStride % guild_count;
+    return scan_newest_guild(clients[client], data_set, guild, totals);
   });
 }
 

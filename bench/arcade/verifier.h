@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "bench/arcade/options.h"
 #include "bench/arcade/totals.h"
 #include "tillerkv/tillerkv.h"
 
@@ -10,6 +11,9 @@ namespace tillerkv::bench {
 
 // Adds every row but the archive rows to `totals`, from one snapshot.
 Result<void> scan_data(std::span<const Database> clients, const DataSet& data_set, Totals& totals);
+
+// Adds the rows of this part's guilds. Each guild has its own snapshot, so no run may be in progress.
+Result<void> scan_part(std::span<const Database> clients, const BenchOptions& options, Totals& totals);
 
 struct RecordedRuns {
   // The counter increments of all finished runs.

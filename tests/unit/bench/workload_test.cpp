@@ -67,6 +67,23 @@ class TotalsTest : public testing::Test {
     return totals.find_violations(5, std::nullopt);
   }
 
+  // Each actor is in a part of its own. Returns the names of the differences that do not sum to 0.
+  std::vector<std::string> find_differences() const {
+    std::map<std::string, std::uint64_t> sums;
+    for (const ActorId actor : {0, 1}) {
+      Totals totals({.actor_count = 2});
+      for (const auto& [key, value] : rows) {
+        if (key.starts_with(make_actor_key(1, "")) == (actor == 1)) totals.add_row(key, value);
+      }
+      for (const auto& [name, value] : totals.compute_differences(actor == 0, 5, std::nullopt)) sums[name] += value;
+    }
+    std::vector<std::string> names;
+    for (const auto& [name, sum] : sums) {
+      if (sum != 0) names.push_back(name);
+    }
+    return names;
+  }
+
   std::map<std::string, std::string> rows;
 };
 
@@ -76,6 +93,14 @@ TEST_F(TotalsTest, DetectsDuplicateItemThatHidesMissingOne) {
   rows.erase(make_item_key(0, 1));
   rows[make_item_key(1, 2)].resize(kItemBytes);
   EXPECT_THAT(find_violations(), ElementsAre(HasSubstr("missing items is 1"), HasSubstr("duplicate items is 1")));
+}
+
+TEST_F(TotalsTest, DifferencesOfPartsShowItemThatIsDuplicatedAcrossThem) {
+  EXPECT_THAT(find_differences(), IsEmpty());
+  rows.erase(make_item_key(0, 1));
+  rows[make_item_key(1, 2)].resize(kItemBytes);
+  rows[make_state_key(1, 19)] = encode_integer(4);
+  EXPECT_THAT(find_differences(), ElementsAre("item_hash", "state_counters"));
 }
 
 TEST_F(TotalsTest, DetectsCreatedGold) {
