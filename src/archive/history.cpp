@@ -1,9 +1,9 @@
 #include "archive/history.h"
 
-#include "archive/timestamps.h"
 #include "client/client_core.h"
 #include "protocol/fork_detection.h"
 #include "protocol/instance_id.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -31,7 +31,7 @@ HistoryPoint ClusterHistory::get_point() const {
 }
 
 std::uint64_t ClusterHistory::get_clock_time_ms() const {
-  return description.clock_time_ms() != 0 ? description.clock_time_ms() : get_unix_time_ms();
+  return description.clock_time_ms() != 0 ? description.clock_time_ms() : blocking::get_unix_time_ms();
 }
 
 Future<ClusterHistory> confirm_history(client::RawClient client) {

@@ -7,8 +7,6 @@
 
 namespace tillerkv {
 
-std::uint64_t get_unix_time_ms() { return to_milliseconds(std::chrono::system_clock::now().time_since_epoch()); }
-
 Result<std::uint64_t> parse_time(const std::string& text) {
   absl::Time time;
   if (absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) && time >= absl::UnixEpoch() &&

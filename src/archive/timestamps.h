@@ -7,7 +7,6 @@
 
 namespace tillerkv {
 
-std::uint64_t get_unix_time_ms();
 // Accepts RFC 3339, such as 2027-01-09T14:02:00Z or 2027-01-09T15:02:00.25+01:00, from 1970 on. Rounds down.
 Result<std::uint64_t> parse_time(const std::string& text);
 // Returns RFC 3339 in UTC.

@@ -1,10 +1,10 @@
 #include "import/archive_wait.h"
 
 #include <set>
-#include <thread>
 #include <utility>
 
 #include "import/job_client.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -19,14 +19,14 @@ Result<void> poll_archives(const client::RawClient& client, const KeyRange& rang
   std::set<std::uint64_t> copying_ids;  // These writers have begun the copy, so they are awaited even if they stop.
   std::set<std::uint64_t> complete_ids;
   std::set<std::uint64_t> awaited_ids;  // Of the previous poll.
-  for (Instant progress_time = std::chrono::steady_clock::now() + 1s;; std::this_thread::sleep_for(kPollInterval)) {
-    const Result<proto::ImportReply> reply = query_imports(client).wait();
+  for (Instant progress_time = blocking::get_time() + 1s;; blocking::sleep_for(kPollInterval)) {
+    const Result<proto::ImportReply> reply = blocking::wait_for(query_imports(client));
     RETURN_IF_ERROR(reply);
     // A writer records a lost range in place of its rows, and then reports the version as archived.
     if (!reply->archive_reports().empty() && overlaps_lost_range(*reply, range)) {
       return make_error(ErrorCode::range_lost, "keys of {} have been lost since", quote_range(range));
     }
-    const Instant now = std::chrono::steady_clock::now();
+    const Instant now = blocking::get_time();
     std::map<std::uint64_t, std::string> states;  // Of the awaited writers.
     for (const std::uint64_t id : copying_ids) states[id] = "has stopped during the copy";
     for (const proto::ArchiveReport& report : reply->archive_reports()) {
@@ -79,7 +79,7 @@ Result<void> send_archive_report(const client::RawClient& client, proto::Archive
   step.mutable_job()->set_begin(std::string(kKeySpaceEnd));
   step.mutable_job()->set_end(std::string(kKeySpaceEnd));
   *step.mutable_archive_report() = std::move(report);
-  RETURN_IF_ERROR(client.send_commit(std::move(request)).wait());
+  RETURN_IF_ERROR(blocking::wait_for(client.send_commit(std::move(request))));
   return {};
 }
 

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
-#include <thread>
 #include <vector>
+
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -28,8 +29,8 @@ Result<void> Transfer::run_tasks(std::size_t task_count, const std::function<Res
       if (!result_) return;
     }
   };
-  std::vector<std::jthread> workers(std::min<std::size_t>(options_.thread_count, task_count));
-  for (std::jthread& worker : workers) worker = std::jthread(run_worker);
+  std::vector<std::unique_ptr<blocking::Thread>> workers(std::min<std::size_t>(options_.thread_count, task_count));
+  for (auto& worker : workers) worker = blocking::start_thread(run_worker);
   workers.clear();
   return result_;
 }
@@ -42,7 +43,7 @@ Result<void> Transfer::add_progress(const TransferTotals& added) {
     if (!result_) return result_;
     totals_.row_count += added.row_count;
     totals_.byte_count += added.byte_count;
-    const Instant now = std::chrono::steady_clock::now();
+    const Instant now = blocking::get_time();
     if (now >= report_time_ + kReportInterval) {
       report_time_ = now;
       const double mebibytes = static_cast<double>(totals_.byte_count) / kMebibyte;
@@ -56,7 +57,7 @@ Result<void> Transfer::add_progress(const TransferTotals& added) {
     resume_time = resume_time_ =
         std::max(resume_time_, now - kMaxBurstDuration) + std::chrono::duration_cast<Duration>(cost);
   }
-  std::this_thread::sleep_until(resume_time);
+  blocking::sleep_until(resume_time);
   return {};
 }
 

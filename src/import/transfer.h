@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "common/time.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 
@@ -42,7 +43,7 @@ class Transfer {
   const TransferOptions& options_;
   std::string_view verb_;
   std::uint64_t expected_bytes_;
-  Instant start_time_ = std::chrono::steady_clock::now();
+  Instant start_time_ = blocking::get_time();
 
   std::mutex mutex_;
   Instant report_time_ = start_time_;

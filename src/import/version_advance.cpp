@@ -1,11 +1,10 @@
 #include "import/version_advance.h"
 
-#include <random>
-
 #include "common/restore_state.h"
 #include "common/result.h"
 #include "import/job_client.h"
 #include "protocol/validation.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -16,14 +15,13 @@ constexpr Version kMaxSkippingVersion = kMaxReadWriteRestoredVersion / 2;
 // The source may be a restored copy of this cluster, and continues to issue the versions after `source_version`.
 Version draw_target_version(Version source_version) {
   if (source_version <= kMaxUnrestoredVersion || source_version > kMaxSkippingVersion) return source_version;
-  std::random_device random;
-  return source_version + std::uniform_int_distribution(kMinSkippedCount, 2 * kMinSkippedCount)(random);
+  return source_version + blocking::draw_integer(kMinSkippedCount, 2 * kMinSkippedCount);
 }
 
 }  // namespace
 
 Result<void> advance_version(const client::RawClient& client, Version source_version) {
-  const Result<Version> version = client.confirm_version().wait();
+  const Result<Version> version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(version);
   // The cluster's own versions may be above the limit of the request.
   if (*version >= source_version) return {};
@@ -33,13 +31,13 @@ Result<void> advance_version(const client::RawClient& client, Version source_ver
   step.set_step(proto::AdminRequest::Restore::ADVANCE_VERSION);
   step.set_backup_id(1);  // The leader requires one, and does not use it.
   step.set_backup_version(draw_target_version(source_version));
-  RETURN_IF_ERROR(client.send_commit(std::move(request)).wait());
+  RETURN_IF_ERROR(blocking::wait_for(client.send_commit(std::move(request))));
   return {};
 }
 
 Result<Version> limit_estimated_version(const client::RawClient& client, Version estimated_version) {
   if (estimated_version <= kMaxUnrestoredVersion) return estimated_version;
-  const Result<proto::ImportReply> imports = query_imports(client).wait();
+  const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client));
   RETURN_IF_ERROR(imports);
   const bool has_cluster_version_4 = imports->records_published_parts();
   return has_cluster_version_4 ? estimated_version : kMaxUnrestoredVersion;

@@ -1,7 +1,6 @@
 #include "restore/archive_follower.h"
 
 #include <deque>
-#include <thread>
 
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
@@ -9,6 +8,7 @@
 #include "restore/lost_shard_restore.h"
 #include "restore/skipped_ranges.h"
 #include "restore/system_rows.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -59,13 +59,13 @@ class Follower {
 
   // Succeeds after an import, and when the standby cluster has lost a range.
   Result<void> replay_archive() {
-    for (Instant check_time = std::chrono::steady_clock::now() + kLostRangeCheckInterval;;) {
+    for (Instant check_time = blocking::get_time() + kLostRangeCheckInterval;;) {
       const Result<ArchiveSummary> summary = archive_.refresh_summary();
       RETURN_IF_ERROR(summary);
       if (!lost_ranges_.empty()) return refill_lost_range(*summary);
-      if (const Instant now = std::chrono::steady_clock::now(); now >= check_time) {
+      if (const Instant now = blocking::get_time(); now >= check_time) {
         check_time = now + kLostRangeCheckInterval;
-        const Result<proto::ImportReply> imports = query_imports(client_).wait();
+        const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client_));
         RETURN_IF_ERROR(imports);
         if (!imports->lost_ranges().empty()) return wait_for_replies(0);
       }
@@ -119,7 +119,7 @@ class Follower {
 
   Result<void> wait_for_commits(const ArchiveSummary& summary) {
     RETURN_IF_ERROR(wait_for_replies(0));
-    std::this_thread::sleep_for(kPollInterval);
+    blocking::sleep_for(kPollInterval);
     const Version log_end = find_log_end(summary);
     cursor_.set_is_at_gap(log_end > cursor_.version());
     // A request that precedes this follower's first write is that of a promotion that may have been interrupted.
@@ -128,7 +128,7 @@ class Follower {
       RETURN_IF_ERROR(position);
       if (position->cursor.is_crossing_requested()) return cross_gap(log_end);
     }
-    if (std::chrono::steady_clock::now() - send_time_ < kHeartbeatInterval) return {};
+    if (blocking::get_time() - send_time_ < kHeartbeatInterval) return {};
     if (!summary.intervals.empty() && summary.intervals.back().max_version == cursor_.version()) {
       cursor_.set_time_ms(summary.intervals.back().max_time_ms);
     }
@@ -146,7 +146,7 @@ class Follower {
   Result<bool> has_rows(KeyRange range) {
     RETURN_IF_ERROR(send_mutations(0));
     while (true) {
-      const Result<proto::RangeReply> page = client_.read_page(known_version_, range, 1).wait();
+      const Result<proto::RangeReply> page = blocking::wait_for(client_.read_page(known_version_, range, 1));
       RETURN_IF_ERROR(page);
       if (page->row_count() > 0 || !page->has_resume_key()) return page->row_count() > 0;
       range.begin = page->resume_key();
@@ -238,7 +238,7 @@ class Follower {
     *request.mutable_admin()->mutable_cursor_condition() =
         std::exchange(condition_, create_condition({.cursor = cursor_}));
     replies_.push_back(client_.send_commit(std::move(request)));
-    send_time_ = std::chrono::steady_clock::now();
+    send_time_ = blocking::get_time();
     if (send_time_ >= report_time_ + kReportInterval) {
       report_time_ = send_time_;
       options_.report_progress(
@@ -250,7 +250,7 @@ class Follower {
   Result<void> wait_for_replies(std::size_t max_pending_count) {
     for (; !replies_.empty() && (replies_.size() > max_pending_count || replies_.front().await_ready());
          replies_.pop_front()) {
-      const Result<proto::CommitReply> reply = replies_.front().wait();
+      const Result<proto::CommitReply> reply = blocking::wait_for(std::move(replies_.front()));
       RETURN_IF_ERROR(reply);
       known_version_ = std::max(known_version_, reply->known_point().version());
     }
@@ -280,7 +280,7 @@ class Follower {
 
   // The cluster keeps its rows, and can be promoted, until the import replaces them in one commit.
   Result<void> reload_all_rows(const RestorableInterval& interval) {
-    Result<proto::ImportReply> imports = query_imports(client_, get_standby_job_name()).wait();
+    Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client_, get_standby_job_name()));
     RETURN_IF_ERROR(imports);
     const proto::ImportJob& job = imports->job();
     const Version begun_version = is_job_active(job) && !job.parts().empty() ? job.parts(0).fingerprint() : 0;
@@ -332,7 +332,7 @@ class Follower {
   bool is_cursor_lost_;
   std::deque<Future<proto::CommitReply>> replies_;
   Instant send_time_;
-  Instant report_time_ = std::chrono::steady_clock::now();
+  Instant report_time_ = blocking::get_time();
 };
 
 // Opens the archive, loads it and replays it. Each step starts from the cluster's state, so any may be repeated.
@@ -354,13 +354,13 @@ class FollowerSteps {
         was_standby_ = state.is_standby;
         if (!result && is_final(result.error(), state)) return std::unexpected(std::move(result.error()));
       }
-      if (const Instant now = std::chrono::steady_clock::now(); !result && now >= report_time) {
+      if (const Instant now = blocking::get_time(); !result && now >= report_time) {
         report_time = now + kReportInterval;
         options_.report_progress("retrying: " + result.error().message);
       }
       result = position ? run_step(*position) : std::unexpected(position.error());
       if (has_staged_part_) return std::nullopt;
-      if (!result) std::this_thread::sleep_for(kRetryDelay);
+      if (!result) blocking::sleep_for(kRetryDelay);
     }
   }
 

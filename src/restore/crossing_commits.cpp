@@ -1,6 +1,7 @@
 #include "restore/crossing_commits.h"
 
 #include "client/feed/log_page.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -59,7 +60,7 @@ Result<void> search_archive(const ArchiveReader& archive, const KeyRange& range,
 // Appends the changes of one page, and returns the next cursor.
 Result<Version> read_changes(const client::RawClient& client, const client::LogQuery& query,
                              std::vector<Change>& changes) {
-  Result<client::LogPage> page = client::read_log_page(client, query).wait();
+  Result<client::LogPage> page = blocking::wait_for(client::read_log_page(client, query));
   RETURN_IF_ERROR(page);
   for (const LogRecordPtr& record : page->records) client::append_changes(*record, query, changes);
   return std::min(page->version, query.until_version);
@@ -100,7 +101,7 @@ Result<Version> search_live_log(const client::RawClient& client, const KeyRange&
 
 Result<void> find_crossing_commits(const client::RawClient& client, const TopologySource& fetch_topology,
                                    const ArchiveReader& archive, const KeyRange& range, CrossingCommits& commits) {
-  const Result<Version> version = client.confirm_version().wait();
+  const Result<Version> version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(version);
   const Result<HistoryRelation> relation = compare_backup(client, fetch_topology, archive.get_summary());
   RETURN_IF_ERROR(relation);

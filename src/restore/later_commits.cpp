@@ -4,6 +4,7 @@
 
 #include "client/feed/log_page.h"
 #include "protocol/cluster_id.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -13,7 +14,7 @@ Result<Version> find_live_log_start(const client::RawClient& client, LogInterval
   while (versions.after_version + 1 < versions.last_version) {
     const Version cursor = std::midpoint(versions.after_version, versions.last_version);
     const Result<client::LogPage> page =
-        client::read_log_page(client, {{"", get_successor_key("")}, cursor, cursor + 1}).wait();
+        blocking::wait_for(client::read_log_page(client, {{"", get_successor_key("")}, cursor, cursor + 1}));
     if (!page && page.error().code != ErrorCode::transaction_too_old) return std::unexpected(page.error());
     (page ? versions.last_version : versions.after_version) = cursor;
   }
@@ -30,7 +31,7 @@ std::optional<LogInterval> find_next_interval(const ArchiveSummary& summary, Ver
 
 Result<HistoryRelation> compare_backup(const client::RawClient& client, const TopologySource& fetch_topology,
                                        const ArchiveSummary& summary) {
-  const Result<ClusterHistory> history = confirm_history(client).wait();
+  const Result<ClusterHistory> history = blocking::wait_for(confirm_history(client));
   RETURN_IF_ERROR(history);
   // A backup of an early release has no instance ID, and only the name of its cluster.
   if (!are_cluster_ids_compatible(summary.cluster_id, history->cluster_id)) return HistoryRelation::other_cluster;

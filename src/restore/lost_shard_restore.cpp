@@ -7,6 +7,7 @@
 #include "restore/later_commits.h"
 #include "restore/mutation_overlay.h"
 #include "restore/prefix_restore.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -43,7 +44,8 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
     }
   };
   const auto add_archived_import = [&](const ArchivedCommit& commit) -> Result<void> {
-    const Result<proto::ImportReply> imports = query_imports(client, std::string(commit.annotation)).wait();
+    const Result<proto::ImportReply> imports =
+        blocking::wait_for(query_imports(client, std::string(commit.annotation)));
     RETURN_IF_ERROR(imports);
     add_import(commit.version, commit.annotation, imports->job());
     return {};
@@ -59,7 +61,7 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
   };
   const auto read_live_log = [&](const LogInterval& versions) -> Result<Version> {
     Result<client::LogPage> page =
-        client::read_log_page(client, {range, versions.after_version, versions.last_version}).wait();
+        blocking::wait_for(client::read_log_page(client, {range, versions.after_version, versions.last_version}));
     RETURN_IF_ERROR(page);
     for (const LogRecordPtr& record : page->records) {
       record->visit_entries([&](Version version, std::string_view mutations) {
@@ -74,7 +76,7 @@ Result<void> read_later_mutations(const client::RawClient& client, const Archive
       client, archive, {plan.restored.result.backup_version, live_version}, {read_archive, read_live_log});
   RETURN_IF_ERROR(gaps);
   // The leader could not log these records. Without them, the refill's own version would lack them.
-  const Result<proto::ImportReply> imports = query_imports(client).wait();
+  const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client));
   RETURN_IF_ERROR(imports);
   add_mutations(imports->published_part_mutations());
   missing_versions.insert(missing_versions.end(), gaps->begin(), gaps->end());
@@ -107,7 +109,7 @@ Result<void> plan_range(const client::RawClient& client, const TopologySource& f
                         const ArchiveReader& archive, bool allows_gaps, const TransferOptions& options,
                         RangePlan& plan) {
   const Version backup_version = plan.restored.result.backup_version;
-  const Result<Version> live_version = client.confirm_version().wait();
+  const Result<Version> live_version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(live_version);
   const Result<HistoryRelation> relation = check_backup_history(client, fetch_topology, archive.get_summary());
   RETURN_IF_ERROR(relation);
@@ -148,7 +150,7 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
       .job_name = get_lost_shard_job_name(is_exact), .replaces_rows = true, .fingerprint = compute_fingerprint(plan)};
   // Another command may have refilled the range, and clients may have written to it since.
   const auto check_range_is_lost = [&] -> Result<void> {
-    Result<std::vector<KeyRange>> readable_ranges = list_readable_ranges(client, range).wait();
+    Result<std::vector<KeyRange>> readable_ranges = blocking::wait_for(list_readable_ranges(client, range));
     RETURN_IF_ERROR(readable_ranges);
     if (readable_ranges->empty()) return {};
     return make_error(ErrorCode::invalid_argument, "the range {} is no longer lost",
@@ -164,9 +166,11 @@ std::string get_lost_shard_job_name(bool is_exact) {
 }
 
 Result<std::string> find_lost_shard_job_name(const client::RawClient& client) {
-  const Result<proto::ImportReply> exact = query_imports(client, get_lost_shard_job_name(/*is_exact=*/true)).wait();
+  const Result<proto::ImportReply> exact =
+      blocking::wait_for(query_imports(client, get_lost_shard_job_name(/*is_exact=*/true)));
   RETURN_IF_ERROR(exact);
-  const Result<proto::ImportReply> other = query_imports(client, get_lost_shard_job_name(/*is_exact=*/false)).wait();
+  const Result<proto::ImportReply> other =
+      blocking::wait_for(query_imports(client, get_lost_shard_job_name(/*is_exact=*/false)));
   RETURN_IF_ERROR(other);
   return get_lost_shard_job_name(exact->job().id() > other->job().id());
 }
@@ -182,7 +186,7 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
     return make_error(ErrorCode::invalid_argument,
                       "this is a standby cluster, whose lost ranges only `restore --follow` refills");
   }
-  const Result<proto::ImportReply> imports = query_imports(client).wait();
+  const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client));
   RETURN_IF_ERROR(imports);
   RETURN_IF_ERROR(check_backup_history(client, fetch_topology, archive.get_summary()));
   std::vector<RangePlan> plans;

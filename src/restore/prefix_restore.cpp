@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/keys.h"
 #include "import/version_advance.h"
+#include "runtime/blocking.h"
 #include "tillerkv/limits.h"
 
 namespace tillerkv {
@@ -60,9 +61,9 @@ class Planner {
 
   // By default each page is read at a current version, so that a long comparison keeps no old version alive.
   Result<void> read_page() {
-    const Result<Version> version = live_version_ ? *live_version_ : client_.confirm_version().wait();
+    const Result<Version> version = live_version_ ? *live_version_ : blocking::wait_for(client_.confirm_version());
     RETURN_IF_ERROR(version);
-    Result<proto::RangeReply> page = client_.read_page(*version, unread_ranges_.back()).wait();
+    Result<proto::RangeReply> page = blocking::wait_for(client_.read_page(*version, unread_ranges_.back()));
     RETURN_IF_ERROR(page);
     page_ = std::move(*page);
     live_rows_ = ByteReader(page_.rows());
@@ -91,7 +92,7 @@ Result<PrefixRestorePlan> compare_rows(const Database& database, const KeyRange&
   Result<std::vector<ArchivePartition>> partitions = list_intact_partitions(archive, range, backup_version);
   RETURN_IF_ERROR(partitions);
   Result<std::vector<KeyRange>> readable_ranges =
-      list_readable_ranges(client::RawClient(database, options.request_timeout), range).wait();
+      blocking::wait_for(list_readable_ranges(client::RawClient(database, options.request_timeout), range));
   RETURN_IF_ERROR(readable_ranges);
   Planner planner(database, range, *readable_ranges, live_version, options);
   const RangeReader compare_range = [&](const KeyRange& partition, const ArchiveReader::RowVisitor& visit_row) {
@@ -117,7 +118,7 @@ Result<Version> confirm_equal_rows(const Database& database, const PrefixRestore
                                    const TransferOptions& options) {
   RETURN_IF_ERROR(abort_outdated_job(database, {.job_name = job_name}, options.request_timeout));
   const client::RawClient client(database, options.request_timeout);
-  Result<Version> version = client.confirm_version().wait();
+  Result<Version> version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(version);
   const VersionPin pin(client, *version, /*is_urgent=*/false);
   const Result<PrefixRestorePlan> current =

@@ -2,15 +2,13 @@
 
 #include <xxhash.h>
 
-#include <random>
-#include <thread>
-
 #include "archive/history.h"
 #include "archive/manifest.h"
 #include "common/bytes.h"
 #include "protocol/published_parts.h"
 #include "protocol/restore_state.h"
 #include "restore/system_rows.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -22,10 +20,11 @@ constexpr Duration kEmptinessReadTimeout = 2s;
 
 // Returns a current version, if the cluster has no row at it but the records of imports that were never published.
 Result<Version> find_empty_version(const client::RawClient& client) {
-  Result<Version> version = client.confirm_version().wait();
+  Result<Version> version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(version);
   for (std::string begin;;) {
-    Result<proto::RangeReply> page = client.read_page(*version, {begin, std::string(kKeySpaceEnd)}, 1).wait();
+    Result<proto::RangeReply> page =
+        blocking::wait_for(client.read_page(*version, {begin, std::string(kKeySpaceEnd)}, 1));
     RETURN_IF_ERROR(page);
     if (page->row_count() > 0) {
       const std::string_view key = ByteReader(page->rows()).read_string();
@@ -44,19 +43,18 @@ Result<Version> find_empty_version(const client::RawClient& client) {
 
 Result<RestoreState> begin_restore(const Database& database, std::uint64_t backup_id, Version backup_version,
                                    bool is_default_version, Duration timeout) {
-  const Instant deadline = std::chrono::steady_clock::now() + timeout;
+  const Instant deadline = blocking::get_time() + timeout;
   proto::CommitRequest request = create_restore_request(Restore::BEGIN, backup_id, backup_version);
   Restore& step = *request.mutable_admin()->mutable_restore();
   step.set_is_default_version(is_default_version);
-  std::random_device random;
-  step.set_skipped_count(std::uniform_int_distribution(kMinSkippedCount, kMaxSkippedCount)(random));
+  step.set_skipped_count(blocking::draw_integer(kMinSkippedCount, kMaxSkippedCount));
   while (true) {
-    Result<proto::CommitReply> reply = client::RawClient(database, timeout).send_commit(request).wait();
+    Result<proto::CommitReply> reply = blocking::wait_for(client::RawClient(database, timeout).send_commit(request));
     if (reply) return decode_restore_state(reply->restore_state());
-    if (reply.error().code != ErrorCode::conflict || std::chrono::steady_clock::now() >= deadline) {
+    if (reply.error().code != ErrorCode::conflict || blocking::get_time() >= deadline) {
       return std::unexpected(std::move(reply.error()));
     }
-    std::this_thread::sleep_for(kBeginRetryDelay);
+    blocking::sleep_for(kBeginRetryDelay);
     Result<Version> version = find_empty_version({database, std::min(timeout, kEmptinessReadTimeout)});
     // Reads are refused if another part has just begun the restore.
     if (!version && version.error().code == ErrorCode::invalid_argument) return std::unexpected(version.error());
@@ -95,7 +93,7 @@ std::uint64_t compute_fingerprint(const ArchiveSummary& summary, std::span<const
 // Returns the newest job of the restore. Fails if `plan` is one of several parts, and that job is active with other
 // partitions, since the parts would then omit rows.
 Result<proto::ImportJob> query_restore_job(const client::RawClient& client, const ImportPlan& plan) {
-  const Result<proto::ImportReply> imports = query_imports(client, plan.job_name).wait();
+  const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client, plan.job_name));
   RETURN_IF_ERROR(imports);
   const proto::ImportJob& job = imports->job();
   for (const proto::ImportPart& part : job.parts()) {
@@ -169,7 +167,7 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
     proto::CommitRequest request = create_restore_request(Restore::FINISH, backup_id, backup_version);
     request.mutable_admin()->mutable_restore()->set_session_sequence_floor(sessions.draw_sequence_floor());
     request.mutable_admin()->mutable_restore()->set_is_standby(restore.is_standby);
-    Result<proto::CommitReply> reply = client.send_commit(std::move(request)).wait();
+    Result<proto::CommitReply> reply = blocking::wait_for(client.send_commit(std::move(request)));
     RETURN_IF_ERROR(reply);
     return reply->known_point().version();
   };
@@ -196,7 +194,7 @@ Result<void> check_begun_version(const client::RawClient& client, const ArchiveS
   }
   if (state.is_default_version) {
     const Result<proto::ImportReply> imports =
-        query_imports(client, derive_job_name("restore", get_whole_key_space())).wait();
+        blocking::wait_for(query_imports(client, derive_job_name("restore", get_whole_key_space())));
     RETURN_IF_ERROR(imports);
     if (imports->job().state() != proto::ImportJob::ABORTED) return {};
   }
@@ -228,14 +226,15 @@ proto::CommitRequest create_restore_request(Restore::Step step, std::uint64_t ba
 }
 
 Result<RestoreState> read_restore_state(const client::RawClient& client) {
-  Result<proto::CommitReply> reply = client.send_commit(create_restore_request(Restore::QUERY)).wait();
+  Result<proto::CommitReply> reply = blocking::wait_for(client.send_commit(create_restore_request(Restore::QUERY)));
   RETURN_IF_ERROR(reply);
   return decode_restore_state(reply->restore_state());
 }
 
 Result<void> reserve_cluster(const Database& database, std::uint64_t backup_id, Duration timeout) {
   // This is refused if a restore has just begun.
-  const Result<ClusterHistory> history = confirm_history({database, std::min(timeout, kEmptinessReadTimeout)}).wait();
+  const Result<ClusterHistory> history =
+      blocking::wait_for(confirm_history({database, std::min(timeout, kEmptinessReadTimeout)}));
   RETURN_IF_ERROR(history);
   // A leader of release 0.3.0 would accept no other version afterwards.
   if (history->description.epoch() != 0)

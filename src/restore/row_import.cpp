@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "protocol/rows.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -123,7 +124,7 @@ Result<Version> import_rows(const Database& database, ImportPlan plan, const Ran
 }
 
 Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan, Duration timeout) {
-  Result<proto::ImportReply> imports = query_imports({database, timeout}, plan.job_name).wait();
+  Result<proto::ImportReply> imports = blocking::wait_for(query_imports({database, timeout}, plan.job_name));
   RETURN_IF_ERROR(imports);
   const proto::ImportJob& job = imports->job();
   const bool is_resumable =

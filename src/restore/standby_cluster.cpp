@@ -1,10 +1,9 @@
 #include "restore/standby_cluster.h"
 
-#include <thread>
-
 #include "protocol/restore_state.h"
 #include "restore/skipped_ranges.h"
 #include "restore/system_rows.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -14,20 +13,20 @@ using Restore = proto::AdminRequest::Restore;
 constexpr Duration kPollInterval = 500ms;
 
 Result<StandbyPosition> read_position_once(const client::RawClient& client) {
-  Result<proto::CommitReply> reply = client.send_commit(create_restore_request(Restore::QUERY)).wait();
+  Result<proto::CommitReply> reply = blocking::wait_for(client.send_commit(create_restore_request(Restore::QUERY)));
   RETURN_IF_ERROR(reply);
   StandbyPosition position{.state = decode_restore_state(reply->restore_state()),
                            .read_version = reply->known_point().version()};
   if (!position.state.is_complete) return position;
 
-  Result<proto::ImportReply> imports = query_imports(client, get_standby_job_name()).wait();
+  Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client, get_standby_job_name()));
   RETURN_IF_ERROR(imports);
   for (const proto::KeyRange& range : imports->lost_ranges())
     position.lost_ranges.push_back({range.begin(), range.end()});
   if (position.state.is_standby && position.has_lost_system_rows()) return position;
 
   const KeyRange row_range{std::string(kStandbyCursorKey), get_successor_key(kStandbyCursorKey)};
-  Result<proto::RangeReply> page = client.read_page(position.read_version, row_range).wait();
+  Result<proto::RangeReply> page = blocking::wait_for(client.read_page(position.read_version, row_range));
   RETURN_IF_ERROR(page);
   if (ByteReader row(page->rows()); row.read_string().empty()) {
     position.cursor.set_version(position.state.backup_version);
@@ -63,10 +62,10 @@ std::string describe_lag(const StandbyPosition& position, std::optional<Version>
 // Waits until the cursor reaches an end of the archive that a follower has read after `start_version` was committed.
 Result<StandbyPosition> wait_for_follower(const client::RawClient& client, Version start_version,
                                           const TransferOptions& options) {
-  const Instant deadline = std::chrono::steady_clock::now() + options.request_timeout;
+  const Instant deadline = blocking::get_time() + options.request_timeout;
   std::optional<Version> archived_version;
   while (true) {
-    std::this_thread::sleep_for(kPollInterval);
+    blocking::sleep_for(kPollInterval);
     Result<StandbyPosition> position = read_standby_position(client);
     RETURN_IF_ERROR(position);
     if (!archived_version && position->cursor.report_version() >= start_version) {
@@ -74,7 +73,7 @@ Result<StandbyPosition> wait_for_follower(const client::RawClient& client, Versi
     }
     const std::string lag = describe_lag(*position, archived_version);
     if (!position->state.is_standby || lag.empty()) return position;
-    if (std::chrono::steady_clock::now() >= deadline) {
+    if (blocking::get_time() >= deadline) {
       return make_error(ErrorCode::timeout,
                         "{}. It was not promoted: let `restore --follow` catch up, or add --force to give up what it "
                         "lacks",
@@ -89,21 +88,21 @@ Result<StandbyPosition> wait_for_follower(const client::RawClient& client, Versi
 Result<StandbyPosition> cross_gap(const client::RawClient& client, StandbyPosition position,
                                   const TransferOptions& options) {
   const Version archived_version = position.cursor.archived_version();
-  Instant deadline = std::chrono::steady_clock::now() + options.request_timeout;
-  while (position.state.is_standby && position.cursor.is_at_gap() && std::chrono::steady_clock::now() < deadline) {
+  Instant deadline = blocking::get_time() + options.request_timeout;
+  while (position.state.is_standby && position.cursor.is_at_gap() && blocking::get_time() < deadline) {
     const Version version = position.cursor.version();
     options.report_progress(fmt::format("waiting for the follower to replay the commits after version {}", version));
     proto::CommitRequest request = create_restore_request(Restore::REPLAY);
     *request.mutable_admin()->mutable_cursor_condition() = create_condition(position);
     (*request.mutable_admin()->mutable_restore()->mutable_cursor() = position.cursor).set_is_crossing_requested(true);
     // It fails if the cursor has moved, and the follower may overwrite it, so each round repeats it.
-    std::ignore = client.send_commit(std::move(request)).wait();
-    std::this_thread::sleep_for(kPollInterval);
+    std::ignore = blocking::wait_for(client.send_commit(std::move(request)));
+    blocking::sleep_for(kPollInterval);
     Result<StandbyPosition> next = read_standby_position(client);
     RETURN_IF_ERROR(next);
     position = std::move(*next);
     if (version < archived_version && position.cursor.version() > version) {
-      deadline = std::chrono::steady_clock::now() + options.request_timeout;
+      deadline = blocking::get_time() + options.request_timeout;
     }
   }
   return position;
@@ -121,13 +120,13 @@ proto::CursorCondition create_condition(const StandbyPosition& position) {
 std::string get_standby_job_name() { return derive_job_name("standby", {}); }
 
 Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
-  const Instant deadline = std::chrono::steady_clock::now() + client.get_timeout();
+  const Instant deadline = blocking::get_time() + client.get_timeout();
   while (true) {
     Result<StandbyPosition> position = read_position_once(client);
     // A follower's refill of the system rows ends all earlier versions of the cursor.
     const bool has_version_ended = !position && position.error().code == ErrorCode::transaction_too_old;
-    if (!has_version_ended || std::chrono::steady_clock::now() >= deadline) return position;
-    std::this_thread::sleep_for(kPollInterval);
+    if (!has_version_ended || blocking::get_time() >= deadline) return position;
+    blocking::sleep_for(kPollInterval);
   }
 }
 
@@ -156,7 +155,7 @@ Result<StandbyPosition> promote_standby(const Database& database, bool is_forced
   request.mutable_admin()->mutable_restore()->mutable_cursor();
   request.mutable_admin()->mutable_restore()->set_session_sequence_floor(
       SessionEndTracker(position->cursor.max_session_end()).draw_sequence_floor());
-  RETURN_IF_ERROR(client.send_commit(std::move(request)).wait());
+  RETURN_IF_ERROR(blocking::wait_for(client.send_commit(std::move(request))));
   RETURN_IF_ERROR(abort_outdated_job(database, {.job_name = get_standby_job_name()}, options.request_timeout));
   return read_standby_position(client);
 }

@@ -1,10 +1,9 @@
 #include "restore/system_rows.h"
 
-#include <random>
-
 #include "common/restore_state.h"
 #include "leader/outcomes/client_record.h"
 #include "leader/ownership/lease_table.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -35,8 +34,7 @@ RangeReader SessionEndTracker::observe_rows(RangeReader read_range) {
 
 std::uint64_t SessionEndTracker::draw_sequence_floor() const {
   const std::uint64_t remaining_count = kMaxSessionSequence - max_session_end_;
-  std::random_device random;
-  return max_session_end_ + std::uniform_int_distribution(remaining_count / 1024, remaining_count / 64)(random);
+  return max_session_end_ + blocking::draw_integer(remaining_count / 1024, remaining_count / 64);
 }
 
 RangeReader convert_system_rows(RangeReader read_range, std::uint64_t skipped_count,

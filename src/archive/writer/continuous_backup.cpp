@@ -1,7 +1,7 @@
 #include "archive/writer/continuous_backup.h"
 
-#include "archive/timestamps.h"
 #include "import/archive_wait.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -84,25 +84,24 @@ std::optional<ArchiveProgress> ContinuousBackup::get_progress() const {
 void ContinuousBackup::stop_tasks(const Error& error) {
   const std::lock_guard lock(mutex_);
   if (result_) result_ = std::unexpected(error);
-  stop_condition_.notify_all();
+  stop_source_.request_stop();
 }
 
 void ContinuousBackup::start_task(std::string_view action, Duration interval, std::function<Result<bool>()> run_step) {
-  threads_.emplace_back([this, action, interval, run_step = std::move(run_step)] {
+  threads_.push_back(blocking::start_thread([this, action, interval, run_step = std::move(run_step)] {
     while (get_result()) {
-      Instant next_time = std::chrono::steady_clock::now() + interval;
+      Instant next_time = blocking::get_time() + interval;
       const Result<bool> has_more_work = run_step();
       if (has_more_work && *has_more_work) continue;
       if (!has_more_work) {
         if (has_more_work.error().code == ErrorCode::wrong_cluster) stop_tasks(has_more_work.error());
         if (get_result())
           options_.report_progress(fmt::format("cannot {}: {}; retrying", action, has_more_work.error().message));
-        next_time = std::chrono::steady_clock::now() + std::max(interval, kRetryDelay);
+        next_time = blocking::get_time() + std::max(interval, kRetryDelay);
       }
-      std::unique_lock lock(mutex_);
-      stop_condition_.wait_until(lock, next_time, [&] { return !result_; });
+      blocking::sleep_until(next_time, stop_source_.get_token());
     }
-  });
+  }));
 }
 
 Result<bool> ContinuousBackup::flush_log() {
@@ -155,7 +154,7 @@ void ContinuousBackup::set_copy_error(std::string message) {
 }
 
 Result<bool> ContinuousBackup::maintain_files() {
-  if (const Instant now = std::chrono::steady_clock::now(); now >= next_planning_time_) {
+  if (const Instant now = blocking::get_time(); now >= next_planning_time_) {
     const Result<std::vector<std::string>> missing_names = writer_.mark_missing_files();
     RETURN_IF_ERROR(missing_names);
     has_checked_files_ = true;
@@ -163,7 +162,7 @@ Result<bool> ContinuousBackup::maintain_files() {
       options_.report_progress(fmt::format("the archive has a gap: its file {} is missing", name));
     }
     next_planning_time_ = now + choose_planning_interval(policy_);
-    RETURN_IF_ERROR(writer_.expire_files(get_unix_time_ms()));
+    RETURN_IF_ERROR(writer_.expire_files(blocking::get_unix_time_ms()));
     RETURN_IF_ERROR(writer_.create_reserve());
   }
   if (may_have_orphans_) RETURN_IF_ERROR(writer_.remove_orphaned_files());

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <condition_variable>
-#include <thread>
-
 #include "archive/writer/log_receiver.h"
 #include "archive/writer/row_copier.h"
 #include "archive/writer/version_pin.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 
@@ -61,12 +59,12 @@ class ContinuousBackup {
   std::atomic<bool> has_checked_files_ = false;
 
   mutable std::mutex mutex_;
-  std::condition_variable stop_condition_;
+  std::stop_source stop_source_;
   Result<void> result_;
   std::optional<ArchiveProgress> progress_;
   std::optional<Version> reported_version_;
   std::string copy_error_;  // See proto::ArchiveReport.
-  std::vector<std::jthread> threads_;
+  std::vector<std::unique_ptr<blocking::Thread>> threads_;
 };
 
 }  // namespace tillerkv

@@ -1,5 +1,7 @@
 #include "archive/writer/history_guard.h"
 
+#include "runtime/blocking.h"
+
 namespace tillerkv {
 
 void HistoryGuard::reset_point(std::uint64_t instance_id, const HistoryPoint& point) {
@@ -20,7 +22,7 @@ HistoryPoint HistoryGuard::get_point() const {
 
 Result<ClusterHistory> HistoryGuard::confirm_history(const client::RawClient& client) {
   const HistoryPoint point = get_point();
-  Result<ClusterHistory> history = tillerkv::confirm_history(client).wait();
+  Result<ClusterHistory> history = blocking::wait_for(tillerkv::confirm_history(client));
   RETURN_IF_ERROR(history);
   RETURN_IF_ERROR(accept_history(point, *history));
   return history;

@@ -1,6 +1,7 @@
 #include "archive/writer/log_receiver.h"
 
 #include "archive/timestamps.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -46,7 +47,7 @@ Result<bool> LogReceiver::receive_page() {
   const client::LogQuery query{.after_version = last_version_};
   lock.unlock();
   const std::uint64_t connection_count = database_.get_statistics().connection_count;
-  Result<client::LogPage> page = client::read_log_page(client_, query).wait();
+  Result<client::LogPage> page = blocking::wait_for(client::read_log_page(client_, query));
   if (!page && page.error().code == ErrorCode::transaction_too_old) {
     Result<ClusterHistory> history = writer_.get_history_guard().confirm_history(client_);
     RETURN_IF_ERROR(history);
@@ -58,7 +59,7 @@ Result<bool> LogReceiver::receive_page() {
   const Result<bool> is_confirmed = check_page_history(*page, connection_count);
   RETURN_IF_ERROR(is_confirmed);
   if (!*is_confirmed) return true;
-  const Instant now = std::chrono::steady_clock::now();
+  const Instant now = blocking::get_time();
   lock.lock();
   for (const LogRecordPtr& record : page->records) {
     if (buffer_result_) buffer_result_ = buffer_.add_batch(convert_log_record(*record));
@@ -71,16 +72,16 @@ Result<bool> LogReceiver::receive_page() {
 Result<void> LogReceiver::sample_version() {
   const std::lock_guard sample_lock(sample_mutex_);
   const std::uint64_t connection_count = database_.get_statistics().connection_count;
-  const Instant start_time = std::chrono::steady_clock::now();
+  const Instant start_time = blocking::get_time();
   Result<ClusterHistory> history = writer_.get_history_guard().confirm_history(client_);
   RETURN_IF_ERROR(history);
   std::unique_lock lock(mutex_);
   const ClockSample sample{.version = history->version,
                            .clock_time_ms = history->get_clock_time_ms(),
                            .commit_time_ms = history->description.commit_time_ms(),
-                           .writer_time_ms = get_unix_time_ms(),
+                           .writer_time_ms = blocking::get_unix_time_ms(),
                            .start_time = start_time,
-                           .end_time = std::chrono::steady_clock::now()};
+                           .end_time = blocking::get_time()};
   const bool has_clock_failed = times_.check_sample(sample);
   append_sample(samples_, sample);
   lock.unlock();

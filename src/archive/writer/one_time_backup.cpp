@@ -1,55 +1,60 @@
 #include "archive/writer/one_time_backup.h"
 
-#include <condition_variable>
-#include <random>
-#include <thread>
-
 #include "archive/format/row_file.h"
 #include "archive/manifest_store.h"
 #include "archive/writer/target_claim.h"
 #include "archive/writer/version_pin.h"
 #include "import/archive_wait.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
 
-// Keeps a purge from revoking the backup's pin.
-void report_until_stopped(const std::stop_token& stop_token, const Database& database, std::uint64_t backup_id) {
-  proto::ArchiveReport report;
-  report.set_archive_id(backup_id);
-  report.set_is_pinning(true);
-  report.set_is_one_time(true);
-  std::mutex mutex;
-  std::condition_variable_any condition;
-  for (std::unique_lock lock(mutex); !stop_token.stop_requested();) {
-    std::ignore = send_archive_report({database, /*timeout=*/2 * kReportInterval}, report);
-    condition.wait_for(lock, stop_token, kReportInterval, [] { return false; });
+// Keeps a purge from revoking the backup's pin, until its destruction.
+class PinReporter {
+ public:
+  PinReporter(const Database& database, std::uint64_t backup_id)
+      : thread_(blocking::start_thread([this, &database, backup_id] { send_reports(database, backup_id); })) {}
+  ~PinReporter() { stop_source_.request_stop(); }
+
+ private:
+  void send_reports(const Database& database, std::uint64_t backup_id) const {
+    proto::ArchiveReport report;
+    report.set_archive_id(backup_id);
+    report.set_is_pinning(true);
+    report.set_is_one_time(true);
+    while (!stop_source_.stop_requested()) {
+      std::ignore = send_archive_report({database, /*timeout=*/2 * kReportInterval}, report);
+      blocking::sleep_until(blocking::get_time() + kReportInterval, stop_source_.get_token());
+    }
   }
-}
+
+  std::stop_source stop_source_;
+  std::unique_ptr<blocking::Thread> thread_;
+};
 
 }  // namespace
 
 Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target& target,
                                              const TransferOptions& options) {
-  std::random_device random;
-  const std::uint64_t backup_id = std::uniform_int_distribution<std::uint64_t>(1)(random);
+  const std::uint64_t backup_id = blocking::draw_integer(1, UINT64_MAX);
   TargetClaim claim(target, backup_id);
   RETURN_IF_ERROR(claim.acquire_target());
   const client::RawClient client(source.databases.front(), options.request_timeout);
-  const Result<ClusterHistory> history = confirm_history(client).wait();
+  const Result<ClusterHistory> history = blocking::wait_for(confirm_history(client));
   RETURN_IF_ERROR(history);
   const Version version = history->version;
   const VersionPin pin(client, version);
   // Without this check, a missing role would be reported only after many user rows have been copied.
   RETURN_IF_ERROR(check_backup_role(client, version));
-  const std::jthread reporter(report_until_stopped, source.databases.front(), backup_id);
+  const PinReporter reporter(source.databases.front(), backup_id);
 
   proto::BackupManifest manifest;
   manifest.set_backup_id(backup_id);
   manifest.set_version(version);
-  manifest.set_start_time_seconds(std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
+  manifest.set_start_time_seconds(static_cast<std::int64_t>(blocking::get_unix_time_ms() / 1000));
   manifest.set_cluster_id(history->cluster_id);
   manifest.set_instance_id(history->instance_id);
   encode_history_point(history->get_point(), manifest);

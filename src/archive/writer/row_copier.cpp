@@ -5,6 +5,7 @@
 
 #include "archive/writer/version_pin.h"
 #include "protocol/lost_ranges.h"
+#include "runtime/blocking.h"
 
 namespace tillerkv {
 namespace {
@@ -32,7 +33,7 @@ std::vector<KeyRange> split_at_shards(std::span<const KeyRange> ranges, const pr
 Result<std::string> read_file_rows(const client::RawClient& client, Version version, const KeyRange& range,
                                    std::size_t file_bytes, Transfer& transfer, std::string& rows) {
   for (Future<proto::RangeReply> next_page = client.read_page(version, range);;) {
-    Result<proto::RangeReply> page = next_page.wait();
+    Result<proto::RangeReply> page = blocking::wait_for(std::move(next_page));
     RETURN_IF_ERROR(page);
     const std::string& page_end = page->has_resume_key() ? page->resume_key() : range.end;
     const bool is_last = page_end == range.end || rows.size() + page->rows().size() >= file_bytes;
@@ -47,7 +48,7 @@ Result<std::string> read_file_rows(const client::RawClient& client, Version vers
 
 Result<void> check_backup_role(const client::RawClient& client, Version version) {
   const KeyRange system_range{std::string(kSystemKeyBegin), std::string(kKeySpaceEnd)};
-  const Result<proto::RangeReply> page = client.read_page(version, system_range, /*limit=*/1).wait();
+  const Result<proto::RangeReply> page = blocking::wait_for(client.read_page(version, system_range, /*limit=*/1));
   if (page || page.error().code == ErrorCode::range_lost) return {};
   if (page.error().code != ErrorCode::invalid_argument) return std::unexpected(page.error());
   return make_error(ErrorCode::permission_denied, "a backup needs the admin role, to read outcomes and sessions");
@@ -63,7 +64,7 @@ Result<void> copy_rows(const BackupSource& source, HistoryGuard& guard, std::spa
   };
   std::vector<KeyRange> parts = split_at_shards(ranges, topology);
   // Adjacent shards are often on the same servers.
-  std::ranges::shuffle(parts, std::random_device());
+  std::ranges::shuffle(parts, std::mt19937_64(blocking::get_runtime().draw_random()));
   const auto databases = std::span(source.databases).first(std::min(parts.size(), source.databases.size()));
   Transfer transfer(options, "copied", /*expected_bytes=*/0);
   return transfer.run_tasks(parts.size(), [&](std::size_t index) -> Result<void> {

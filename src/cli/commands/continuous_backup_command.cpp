@@ -25,7 +25,7 @@ class ArchiveCommand {
       : target_(target), arguments_(arguments), is_json_(is_json) {
     std::random_device random;
     identity_.writer_id = std::uniform_int_distribution<std::uint64_t>(1)(random);
-    identity_.start_time_seconds = static_cast<std::int64_t>(get_unix_time_ms() / 1000);
+    identity_.start_time_seconds = static_cast<std::int64_t>(blocking::get_unix_time_ms() / 1000);
   }
 
   Result<void> run_until_signal() {
@@ -72,7 +72,7 @@ class ArchiveCommand {
 
  private:
   static Duration measure_age(std::uint64_t time_ms) {
-    const std::uint64_t now_ms = get_unix_time_ms();
+    const std::uint64_t now_ms = blocking::get_unix_time_ms();
     return std::chrono::milliseconds(now_ms - std::min(now_ms, time_ms));
   }
 
