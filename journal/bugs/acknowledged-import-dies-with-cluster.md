@@ -17,7 +17,7 @@
 Archiving the staged files before the publication was rejected. The range would stay reserved during the copy, and a writer's outage would delay the rows themselves.
 
 **Tests.** `test_acknowledged_import_is_restorable_after_the_loss_of_the_cluster`, `test_acknowledged_prefix_restore_is_restorable`,
-`test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it`, and `ArchiveRegistryTest`.
+`test_import_publishes_nothing_if_the_running_writer_cannot_copy_it`, and `ArchiveRegistryTest`.
 
 **Cost and limits.** With a running writer, the commands take as much longer as the copy, plus about a second. Within 10 s of a writer's end they wait for the rest of those 10 s.
 The rows are visible and writable before they are archived, so the loss of the cluster during the wait still costs that range, and the command then fails.

@@ -28,4 +28,4 @@ This does not exclude a writer that copies the staged rows before their publicat
 That needs reads of staged files and a new archive format, and was not attempted.
 
 **Present tests.** `test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill`, `test_forced_promotion_stops_before_uncopied_forced_refill`, `test_abort_ends_forced_and_exact_refill`,
-and the expected failure `test_forced_promotion_keeps_commits_after_uncopied_forced_refill`.
+and `test_promotion_keeps_commits_after_forced_refill`. [Archiving before the publication](../archive-before-publication.md) has since limited this to a stopped writer.

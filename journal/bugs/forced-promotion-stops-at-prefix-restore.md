@@ -29,4 +29,4 @@ If the read fails, the follower now stops before the restore and keeps its rows:
 The cursor now marks a skipped restore, and the follower stops before the first batch that writes to a skipped range. `test_forced_promotion_keeps_no_half_of_trade_with_uncopied_prefix` shows it.
 
 **After such a write (open).** The commits from that batch on are given up. Keeping them was that first form: the write applies to rows that the archive lacks, so only its other half can be kept.
-`test_forced_promotion_keeps_commits_after_write_to_uncopied_prefix` is an expected failure.
+[Archiving before the publication](../archive-before-publication.md) has since limited this to a stopped writer.

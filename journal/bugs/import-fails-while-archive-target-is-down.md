@@ -12,12 +12,12 @@ The remaining failures exit with 3 and name the commit's version: a writer that 
 The first form of this fix gave up on every silent writer. A tester (model-labelled) paused a writer for 12 s in mid-copy, and lost the acknowledged rows with the cluster.
 
 **Tests.** `test_archive_survives_second_writer_and_restart_of_the_server`, `test_import_succeeds_if_the_target_of_the_writer_hangs`, `test_import_waits_for_a_writer_that_restarts_during_the_copy`,
-`test_import_fails_after_its_commit_if_the_writer_stops_during_the_copy`, `test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it`.
+`test_import_publishes_nothing_if_the_writer_stops_during_the_copy`, `test_import_publishes_nothing_if_the_running_writer_cannot_copy_it`.
 
 **Cost and limits.** A stopped writer delays the command by up to 10 s, and a hung target by about 30 s. A purge treats a writer with a hung target as stopped, and may revoke its snapshot.
 
 After such a success, the returned writer archives the later commits before the imported rows, so the loss of the cluster during that copy costs their range:
-`test_import_during_writer_outage_is_restorable_with_later_commits` is an expected failure. Failing the command instead was the behaviour that this page describes, and breaks programs that import while a target is down.
+The result now says so: `test_import_during_writer_outage_reports_that_its_rows_are_not_archived`. Failing the command instead was the behaviour that this page describes, and breaks programs that import while a target is down.
 
 **Why it stays open.** One part is proven, and the other was attempted and undone.
 

@@ -8,6 +8,6 @@
 
 **Fix.** After a signal, the writer also waits until the leader has acknowledged a report of that version, within the same 10 s.
 
-**Test.** `test_import_succeeds_if_the_writer_completes_the_copy_after_sigterm`.
+**Test.** `test_repeated_import_succeeds_if_the_writer_completes_the_copy_after_sigterm`.
 
 **Cost.** A stop can take one more report interval of 250 ms, or the rest of the 10 s if the leader fails just then. Not measured.

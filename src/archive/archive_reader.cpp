@@ -58,9 +58,9 @@ Version find_lost_version(const proto::BackupFile& file, const proto::BackupFile
   return std::max({first_version, file.version() + 1, damaged_log->after_version() + 1});
 }
 
-class Reader final : public ArchiveReader {
+class ManifestReader final : public ArchiveReader {
  public:
-  explicit Reader(std::shared_ptr<Target> target) : target_(std::move(target)) {}
+  explicit ManifestReader(std::shared_ptr<Target> target) : target_(std::move(target)) {}
 
   ArchiveSummary get_summary() const override {
     const std::lock_guard lock(mutex_);
@@ -145,6 +145,31 @@ class Reader final : public ArchiveReader {
     });
   }
 
+  Result<Version> find_whole_commit_version(Version version) const override {
+    Lock lock(mutex_);
+    RETURN_IF_ERROR(check_is_restorable(version));
+    const std::vector<proto::ArchiveGap> gaps = get_manifest().list_uncopied_imports(version);
+    lock.unlock();
+    for (const proto::ArchiveGap& gap : gaps) {
+      Version write_version = 0;
+      const CommitVisitor stop_at_write = [&](const ArchivedCommit& commit) -> Result<void> {
+        write_version = commit.version;
+        return make_error(ErrorCode::cancelled, "version {} writes to the range", commit.version);
+      };
+      const Result<void> result =
+          read_commits({gap.range().begin(), gap.range().end()}, gap.first_version(), version, OutsideMutations::none,
+                       stop_at_write, [](const ArchivedCommit& /*import*/) { return Result<void>(); });
+      if (write_version == 0) {
+        RETURN_IF_ERROR(result);
+        continue;
+      }
+      // The earlier version can lie in other gaps.
+      const Result<Version> earlier_version = find_batch_end(write_version - 1);
+      return earlier_version ? find_whole_commit_version(*earlier_version) : earlier_version;
+    }
+    return version;
+  }
+
   Result<std::vector<ArchivePartition>> list_partitions(const KeyRange& range, Version version) const override {
     const std::lock_guard lock(mutex_);
     Result<std::vector<FileSlice>> slices = select_slices(range, version);
@@ -203,8 +228,9 @@ class Reader final : public ArchiveReader {
         oldest_version = std::min(oldest_version, slice.file->version());
       }
       const std::vector<BackupFilePtr> log_files = get_manifest().list_log_files({oldest_version, version});
+      const std::vector<Version> ignored_versions = get_manifest().list_ignored_refills(version);
       lock.unlock();
-      return replay_log(target_, *slices, log_files, version, check_row);
+      return replay_log(target_, *slices, log_files, version, ignored_versions, check_row);
     };
     return retry_after_removals<void>(read_remaining_rows, has_visitor_failed);
   }
@@ -383,7 +409,7 @@ class Reader final : public ArchiveReader {
 
 Result<std::unique_ptr<ArchiveReader>> ArchiveReader::open_archive(std::shared_ptr<Target> target) {
   const std::string location = target->get_location();
-  auto reader = std::make_unique<Reader>(std::move(target));
+  auto reader = std::make_unique<ManifestReader>(std::move(target));
   Result<ArchiveSummary> summary = reader->refresh_summary();
   RETURN_IF_ERROR(summary);
   if (summary->backup_id != 0) return reader;

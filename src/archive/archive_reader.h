@@ -114,6 +114,9 @@ class ArchiveReader {
   virtual Result<std::uint64_t> find_version_time(Version version) const = 0;
   // Returns the newest version at or below the restorable `version` that is not inside a batch.
   virtual Result<Version> find_batch_end(Version version) const = 0;
+  // Returns the newest version at or below `version`, which ends a batch, that precedes every write to the ranges of
+  // its uncopied imports. Without those ranges, a later one would hold only a part of that commit.
+  virtual Result<Version> find_whole_commit_version(Version version) const = 0;
 
   // Returns ascending partitions that cover `range`. For the same arguments they are the same in every process and at
   // any time, so a restore can be resumed or divided.

@@ -12,8 +12,13 @@ namespace {
 // A merge join of rows and mutations, which are both in key order.
 class LogReplay {
  public:
-  LogReplay(Target& target, MergingCursor& cursor, Version version, const ArchiveReader::RowVisitor& visit_row)
-      : target_(target), cursor_(cursor), version_(version), visit_row_(visit_row) {}
+  LogReplay(Target& target, MergingCursor& cursor, Version version, std::span<const Version> ignored_versions,
+            const ArchiveReader::RowVisitor& visit_row)
+      : target_(target),
+        cursor_(cursor),
+        version_(version),
+        ignored_versions_(ignored_versions),
+        visit_row_(visit_row) {}
 
   Result<void> replay_slices(std::span<const FileSlice> slices) {
     RETURN_IF_ERROR(advance_cursor());
@@ -38,7 +43,8 @@ class LogReplay {
       if (*entry == nullptr) return {};
       next_ = LoggedMutation::decode_entry(**entry);
       if (!next_) return make_error(ErrorCode::corruption, "a mutation of {} is malformed", quote_key((*entry)->key));
-      if (next_->position.version <= version_) return {};
+      const Version version = next_->position.version;
+      if (version <= version_ && !std::ranges::binary_search(ignored_versions_, version)) return {};
     }
   }
 
@@ -77,6 +83,7 @@ class LogReplay {
   Target& target_;
   MergingCursor& cursor_;
   Version version_;
+  std::span<const Version> ignored_versions_;
   const ArchiveReader::RowVisitor& visit_row_;
   const FileSlice* slice_ = nullptr;
   std::optional<LoggedMutation> next_;
@@ -89,10 +96,11 @@ class LogReplay {
 }  // namespace
 
 Result<void> replay_log(Target& target, std::span<const FileSlice> slices, std::span<const BackupFilePtr> log_files,
-                        Version version, const ArchiveReader::RowVisitor& visit_row) {
+                        Version version, std::span<const Version> ignored_versions,
+                        const ArchiveReader::RowVisitor& visit_row) {
   if (slices.empty()) return {};
   MergingCursor cursor(target, log_files, {slices.front().range.begin, slices.back().range.end});
-  return LogReplay(target, cursor, version, visit_row).replay_slices(slices);
+  return LogReplay(target, cursor, version, ignored_versions, visit_row).replay_slices(slices);
 }
 
 }  // namespace tillerkv

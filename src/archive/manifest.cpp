@@ -1,6 +1,19 @@
 #include "archive/manifest.h"
 
 namespace tillerkv {
+namespace {
+
+bool is_in_import_gap(const proto::ArchiveGap& gap, Version version) {
+  return is_import_gap(gap) && version >= gap.first_version() &&
+         (gap.end_version() == 0 || version < gap.end_version());
+}
+
+// A refill of system rows also holds records of imports, which the log has only from the next batch on.
+bool can_ignore_refill(const proto::ArchiveGap& gap, Version version) {
+  return gap.is_exact_refill() && (gap.range().end() <= kSystemKeyBegin || version > gap.first_version());
+}
+
+}  // namespace
 
 void encode_history_point(const HistoryPoint& point, proto::BackupManifest& manifest) {
   manifest.mutable_history_point()->set_version(point.version);
@@ -31,10 +44,16 @@ std::vector<FileSlice> assign_slices(const KeyRange& range, std::span<const Back
 void ArchiveManifest::apply_update(proto::BackupManifest update) {
   if (!update.has_previous_checksum()) {
     row_files_.clear();
+    staged_files_.clear();
     log_files_.clear();
     ++removal_count_;
   }
   for (const proto::BackupFile& file : update.removed_files()) {
+    if (file.job_id() != 0) {
+      staged_files_[file.job_id()].erase({file.epoch(), file.number()});
+      if (staged_files_[file.job_id()].empty()) staged_files_.erase(file.job_id());
+      continue;
+    }
     removal_count_ +=
         is_log_file(file) ? log_files_.erase(file.version()) : row_files_.erase({file.epoch(), file.number()});
   }
@@ -44,6 +63,10 @@ void ArchiveManifest::apply_update(proto::BackupManifest update) {
   for (const proto::BackupFile& file : update.log_files()) {
     log_files_[file.version()] = std::make_shared<proto::BackupFile>(file);
   }
+  for (const proto::BackupFile& file : update.staged_files()) {
+    staged_files_[file.job_id()][{file.epoch(), file.number()}] = std::make_shared<proto::BackupFile>(file);
+  }
+  update.clear_staged_files();
   update.clear_files();
   update.clear_log_files();
   update.clear_removed_files();
@@ -57,6 +80,9 @@ proto::BackupManifest ArchiveManifest::expand_update(proto::BackupManifest updat
   proto::BackupManifest whole = next.header_;
   for (const BackupFilePtr& file : next.list_files())
     *(is_log_file(*file) ? whole.add_log_files() : whole.add_files()) = *file;
+  for (const auto& [job_id, files] : next.staged_files_) {
+    for (const auto& [id, file] : files) *whole.add_staged_files() = *file;
+  }
   return whole;
 }
 
@@ -72,6 +98,31 @@ std::vector<BackupFilePtr> ArchiveManifest::list_files() const {
   for (const auto& [id, file] : row_files_) files.push_back(file);
   for (const auto& [version, file] : log_files_) files.push_back(file);
   return files;
+}
+
+std::vector<std::uint64_t> ArchiveManifest::list_staged_job_ids() const {
+  std::vector<std::uint64_t> job_ids;
+  job_ids.reserve(staged_files_.size());
+  for (const auto& [job_id, files] : staged_files_) job_ids.push_back(job_id);
+  return job_ids;
+}
+
+std::vector<BackupFilePtr> ArchiveManifest::list_staged_files(std::uint64_t job_id) const {
+  std::vector<BackupFilePtr> files;
+  if (!staged_files_.contains(job_id)) return files;
+  for (const auto& [id, file] : staged_files_.at(job_id)) files.push_back(file);
+  std::ranges::sort(files, {}, [](const BackupFilePtr& file) { return std::string_view(file->begin()); });
+  return files;
+}
+
+bool ArchiveManifest::has_staged_rows(std::uint64_t job_id, const KeyRange& range, const RowTotals& totals) const {
+  std::string_view end = range.begin;
+  RowTotals file_totals;
+  for (const BackupFilePtr& file : list_staged_files(job_id)) {
+    if (std::exchange(end, file->end()) != file->begin()) return false;
+    file_totals += {file->row_count(), file->row_checksum()};
+  }
+  return end == range.end && file_totals == totals;
 }
 
 std::vector<BackupFilePtr> ArchiveManifest::list_row_files(const KeyRange& range) const {
@@ -102,9 +153,7 @@ std::vector<FileSlice> ArchiveManifest::select_slices(const KeyRange& range, Ver
 
 std::vector<FileSlice> ArchiveManifest::select_readable_slices(const KeyRange& range, Version version) const {
   std::vector<BackupFilePtr> lost_files;
-  for (const proto::ArchiveGap& gap : get_state().gaps()) {
-    if (!is_import_gap(gap) || version < gap.first_version()) continue;
-    if (gap.end_version() != 0 && version >= gap.end_version()) continue;
+  for (const proto::ArchiveGap& gap : list_uncopied_imports(version)) {
     const auto file = std::make_shared<proto::BackupFile>();
     file->set_begin(gap.range().begin());
     file->set_end(gap.range().end());
@@ -121,6 +170,22 @@ std::vector<FileSlice> ArchiveManifest::select_readable_slices(const KeyRange& r
     }
   }
   return slices;
+}
+
+std::vector<Version> ArchiveManifest::list_ignored_refills(Version version) const {
+  std::vector<Version> versions;
+  for (const proto::ArchiveGap& gap : get_state().gaps()) {
+    if (is_in_import_gap(gap, version) && can_ignore_refill(gap, version)) versions.push_back(gap.first_version());
+  }
+  return versions;
+}
+
+std::vector<proto::ArchiveGap> ArchiveManifest::list_uncopied_imports(Version version) const {
+  std::vector<proto::ArchiveGap> gaps;
+  for (const proto::ArchiveGap& gap : get_state().gaps()) {
+    if (is_in_import_gap(gap, version) && !can_ignore_refill(gap, version)) gaps.push_back(gap);
+  }
+  return gaps;
 }
 
 HistoryPoint ArchiveManifest::get_history_point() const {

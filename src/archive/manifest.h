@@ -6,6 +6,7 @@
 #include "archive/archive_reader.h"
 #include "archive/format/sorted_file.h"
 #include "archive/history_point.h"
+#include "protocol/import_jobs.h"
 
 namespace tillerkv {
 
@@ -43,7 +44,13 @@ class ArchiveManifest {
   std::uint64_t get_removal_count() const { return removal_count_; }
 
   bool contains_file(const proto::BackupFile& file) const;
+  // Without the staged files.
   std::vector<BackupFilePtr> list_files() const;
+  // Ascending.
+  std::vector<std::uint64_t> list_staged_job_ids() const;
+  std::vector<BackupFilePtr> list_staged_files(std::uint64_t job_id) const;
+  // Whether the staged files of the job are disjoint, cover exactly `range`, and have `totals`.
+  bool has_staged_rows(std::uint64_t job_id, const KeyRange& range, const RowTotals& totals) const;
   // Returns the row files that overlap `range`, by descending version. Of equal versions, a damaged one is last.
   std::vector<BackupFilePtr> list_row_files(const KeyRange& range) const;
   std::vector<BackupFilePtr> list_log_files(const LogInterval& versions) const;
@@ -51,6 +58,10 @@ class ArchiveManifest {
   std::vector<FileSlice> select_slices(const KeyRange& range, Version version) const;
   // The same, but the range of each import that `version` lacks has a lost file, which is not stored and has number 0.
   std::vector<FileSlice> select_readable_slices(const KeyRange& range, Version version) const;
+  // Returns the ascending versions of the exact refills that `version` has no files of. A replay ignores them.
+  std::vector<Version> list_ignored_refills(Version version) const;
+  // Returns the gaps of the other imports whose rows `version` lacks.
+  std::vector<proto::ArchiveGap> list_uncopied_imports(Version version) const;
 
   HistoryPoint get_history_point() const;
   // As in ArchiveSummary.
@@ -62,10 +73,13 @@ class ArchiveManifest {
   std::vector<std::pair<Version, Version>> list_lost_versions() const;
 
  private:
+  using RowFiles = std::map<std::pair<std::uint64_t, std::uint64_t>, BackupFilePtr>;  // By epoch and number.
+
   std::vector<RestorableInterval> list_intervals_between_gaps(bool allows_partial) const;
 
   proto::BackupManifest header_;
-  std::map<std::pair<std::uint64_t, std::uint64_t>, BackupFilePtr> row_files_;  // By epoch and number.
+  RowFiles row_files_;
+  std::map<std::uint64_t, RowFiles> staged_files_;  // By job.
   LogFiles log_files_;
   std::uint64_t removal_count_ = 0;
 };

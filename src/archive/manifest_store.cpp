@@ -145,6 +145,8 @@ Result<void> ManifestStore::load_updates() {
 
 Result<void> ManifestStore::check_fencing(std::uint64_t writer_id) {
   const std::string name = fmt::format("{}{:016x}.probe", kDirectory, writer_id);
+  // A failed attempt of this writer can have left it.
+  RETURN_IF_ERROR(target_.remove_object(name));
   RETURN_IF_ERROR(target_.create_object(name, "first"));
   Result<void> repetition = target_.create_object(name, "second");
   RETURN_IF_ERROR(target_.remove_object(name));

@@ -1,7 +1,5 @@
 #include "import/import.h"
 
-#include <xxhash.h>
-
 #include "import/version_advance.h"
 #include "runtime/blocking.h"
 
@@ -68,10 +66,6 @@ Result<ImportResult> run_importer(PartImporter& importer, const ImportSource& so
 
 }  // namespace
 
-std::string derive_job_name(std::string_view command, const KeyRange& range) {
-  return fmt::format("{}-{:016x}", command, XXH3_64bits(range.begin.data(), range.begin.size()));
-}
-
 Result<ImportResult> import_part(const Database& database, const ImportPlan& plan, const ImportSource& source,
                                  const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
@@ -94,7 +88,7 @@ Result<proto::ImportJob> abort_import(const Database& database, const std::strin
     return imports->has_job() ? abort_import(database, job_name, get_job_range(imports->job()), timeout)
                               : imports->job();
   }
-  PartImporter importer(database, {.job_name = job_name, .range = range}, timeout);
+  PartImporter importer(database, {.job_name = job_name, .range = range, .kind = proto::ImportJob::UNTYPED}, timeout);
   Result<proto::ImportJob> job = blocking::wait_for(importer.abort_job("an operator has ended it with --abort"));
   std::ignore = blocking::wait_for(importer.close_importer());
   return job;

@@ -20,9 +20,6 @@ struct ImportResult {
   Version version = 0;          // Of the publication; 0 if other parts are not yet staged.
 };
 
-// Returns the name of the job for `range` when the user has chosen none.
-std::string derive_job_name(std::string_view command, const KeyRange& range);
-
 // Stages one part, and publishes the job if that was the last. A duplicate key, or invalid_argument from the source,
 // aborts the job. After any other error, the same call resumes it.
 Result<ImportResult> import_part(const Database& database, const ImportPlan& plan, const ImportSource& source,

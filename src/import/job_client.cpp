@@ -163,7 +163,7 @@ Future<proto::StagingReply> JobClient::send_staging_request(std::string server_n
 }
 
 void JobClient::report_slow_server(const std::string& server_name) {
-  if (contains_name(get_state()->job().slow_servers(), server_name)) return;
+  if (job_.name().empty() || contains_name(get_state()->job().slow_servers(), server_name)) return;
   if (!leader_->reported_names.insert(server_name).second) return;
   proto::ImportRequest request;
   request.set_slow_server(server_name);

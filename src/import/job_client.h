@@ -71,7 +71,7 @@ class JobClient {
 
   // Sets the job and the server of `message`. An error names the server, which is reported as slow if it keeps failing.
   Future<proto::StagingReply> send_staging_request(std::string server_name, std::shared_ptr<proto::Message> message);
-  // Sends the report in the background.
+  // Sends the report in the background. A client without a job name only reads, and sends none.
   void report_slow_server(const std::string& server_name);
   // Fails the pending and later staging requests and retries with the `error` of the first call, and yields it.
   Future<void> stop_staging(Error error);

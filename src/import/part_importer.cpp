@@ -22,6 +22,9 @@ proto::ImportJob describe_job(const ImportPlan& plan) {
   job.set_end(plan.range.end);
   job.set_part_count(plan.part_count);
   job.set_replaces_rows(plan.replaces_rows);
+  job.set_kind(plan.kind);
+  job.set_backup_id(plan.backup_id);
+  job.set_source_version(plan.backup_version);
   return job;
 }
 
@@ -85,6 +88,11 @@ Future<PartImporter::Status> PartImporter::reserve_and_place() {
       job.replaces_rows() != plan_.replaces_rows) {
     co_return make_error(ErrorCode::invalid_argument, "the active import job {} has the range {} and {} part(s)",
                          quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
+  }
+  if (!plan_.has_source_of(job)) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "another command has begun job {} with version {} of backup {:016x}", quote_key(job.name()),
+                         job.source_version(), job.backup_id());
   }
   client_.adopt_job(job.id());
   if (!find_part(job, plan_.part_index)) CO_RETURN_IF_ERROR(co_await register_part());

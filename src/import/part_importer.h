@@ -25,6 +25,16 @@ struct ImportPlan {
   std::optional<proto::CursorCondition> cursor_condition;  // Of every step, in a standby cluster.
   Version source_version = 0;            // At which another cluster had the rows. See advance_version.
   Version estimated_source_version = 0;  // For the rows without one. See limit_estimated_version.
+  // As in proto::ImportJob.
+  proto::ImportJob::Kind kind = proto::ImportJob::FILE_IMPORT;
+  std::uint64_t backup_id = 0;
+  Version backup_version = 0;
+
+  // False if `job` has another kind, or loads another backup or version. An untyped job does not tell.
+  bool has_source_of(const proto::ImportJob& job) const {
+    return job.kind() == proto::ImportJob::UNTYPED ||
+           (job.kind() == kind && job.backup_id() == backup_id && job.source_version() == backup_version);
+  }
 };
 
 // The steps of one part of an import. They are callable from any thread, and read no file and no clock of their own.

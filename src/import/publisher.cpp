@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "import/archive_wait.h"
+
 namespace tillerkv {
 namespace {
 
@@ -113,7 +115,7 @@ RowTotals sum_shard_totals(std::span<const ShardProgress> shards) {
 
 // Fails with `conflict` while the servers are working. `shards` has a new element for each shard of `state`.
 Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::ImportReply> state,
-                             std::vector<ShardProgress>& shards) {
+                             const StagedCopyTracker& archives, std::vector<ShardProgress>& shards) {
   const RowTotals expected = sum_part_totals(state->job());
   CO_RETURN_IF_ERROR(co_await run_for_shards(count_rows, client, *state, shards));
   // No repetition removes a staged file, so only the end of the job helps.
@@ -140,6 +142,7 @@ Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::Imp
   proto::ImportRequest request;
   request.set_layout_hash(state->layout_hash());
   request.set_shard_totals(encode_shard_totals(shard_totals));
+  for (const std::uint64_t id : archives.get_required_archive_ids()) request.add_required_archive_ids(id);
   co_return co_await client.send_step(proto::ImportRequest::PUBLISH, std::move(request));
 }
 
@@ -152,12 +155,14 @@ Future<Version> publish_staged_job(JobClient& client, std::function<void(std::st
   std::optional<Instant> deadline;
   Instant move_deadline = Instant::max();  // Runs while the moves of the shards are stalled.
   int max_sealed_count = 0;
+  StagedCopyTracker archives;
   for (Duration delay = kMinPollInterval;; delay = std::min(delay * 5 / 4, kMaxPollInterval)) {
     CO_RETURN_IF_ERROR(client.check_job());
     const std::shared_ptr<const proto::ImportReply> state = client.get_state();
     if (!is_job_active(state->job())) co_return state->job().version();
     std::vector<ShardProgress> shards(state->shards_size());
-    Result<void> result = co_await try_publish_job(client, state, shards);
+    archives.add_reply(*state, client.get_time());
+    Result<void> result = co_await try_publish_job(client, state, archives, shards);
     if (result) continue;
     int sealed_count = 0;
     for (const ShardProgress& shard : shards) sealed_count += shard.sealed_server_count;
@@ -171,8 +176,15 @@ Future<Version> publish_staged_job(JobClient& client, std::function<void(std::st
       move_deadline = std::min(move_deadline, client.compute_deadline(result.error()));
       result.error().message += ", and no move is copying rows";
     }
+    Instant retry_deadline = is_working ? move_deadline : *deadline;
+    if (is_working && std::ranges::all_of(shards, &ShardProgress::is_ready) && !archives.get_description().empty()) {
+      result.error().message = archives.get_description();
+      if (const std::optional<Instant> stall_time = archives.get_stall_time()) {
+        retry_deadline = client.compute_deadline(result.error()) - (client.get_time() - *stall_time);
+      }
+    }
     if (delay == kMaxPollInterval) report_wait("waiting to publish: " + result.error().message);
-    CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), is_working ? move_deadline : *deadline, delay));
+    CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), retry_deadline, delay));
     CO_RETURN_IF_ERROR(co_await client.send_step(proto::ImportRequest::QUERY));
     // The servers also remove their files when the job ends.
     if (result.error().code == ErrorCode::range_lost && client.get_state()->layout_hash() == state->layout_hash()) {

@@ -10,6 +10,8 @@
 namespace tillerkv {
 namespace {
 
+using Job = proto::ImportJob;
+
 constexpr std::size_t kEncodedTotalsBytes = 16;
 constexpr std::size_t kNameFieldBytes = 17;  // 16 hexadecimal digits and a separator.
 constexpr std::size_t kMaxRequestBytes = 2 * kMaxImportSampleBytes;
@@ -22,6 +24,11 @@ Result<void> validate_job(const proto::ImportJob& job) {
   if (job.part_count() == 0 || job.part_count() > kMaxImportPartCount) {
     return make_error(ErrorCode::invalid_argument, "the part count {} is not between 1 and {}", job.part_count(),
                       kMaxImportPartCount);
+  }
+  if (!Job::Kind_IsValid(job.kind()) ||
+      (job.kind() != Job::UNTYPED && job.kind() != get_job_kind(job.name(), get_job_range(job)))) {
+    return make_error(ErrorCode::invalid_argument, "the job name {} is not one for a job of kind {}; choose another",
+                      quote_key(job.name()), Job::Kind_Name(job.kind()));
   }
   if (job.name().size() > kMaxImportNameBytes) {
     return make_error(ErrorCode::invalid_argument, "the job name has {} bytes, and the limit is {}", job.name().size(),
@@ -110,6 +117,34 @@ std::optional<StagedName> StagedName::parse_name(std::string_view name) {
 
 std::string StagedName::format_name() const {
   return fmt::format("{:016x}-{:016x}-{:016x}-{:016x}", job_id, source, totals.row_count, totals.checksum);
+}
+
+std::string derive_job_name(Job::Kind kind, const KeyRange& range) {
+  constexpr std::string_view kCommands[] = {
+      "import", "import", "restore", "restore", "standby", "lost-shards-exact", "lost-shards"};
+  const std::string_view prefix =
+      kind == Job::FILE_IMPORT || kind == Job::PREFIX_RESTORE ? range.begin : std::string_view();
+  return fmt::format("{}-{:016x}", kCommands[kind], XXH3_64bits(prefix.data(), prefix.size()));
+}
+
+Job::Kind get_job_kind(std::string_view name, const KeyRange& range) {
+  for (const Job::Kind kind :
+       {Job::CLUSTER_RESTORE, Job::PREFIX_RESTORE, Job::STANDBY_LOAD, Job::EXACT_REFILL, Job::FORCED_REFILL}) {
+    if (name == derive_job_name(kind, range)) return kind;
+  }
+  return Job::FILE_IMPORT;
+}
+
+Job::Kind get_job_kind(const Job& job) {
+  return job.kind() != Job::UNTYPED ? job.kind() : get_job_kind(job.name(), get_job_range(job));
+}
+
+Version get_source_version(const Job& job, std::uint64_t backup_id) {
+  if (job.parts().empty()) return 0;
+  if (job.kind() != Job::UNTYPED) return job.backup_id() == backup_id ? job.source_version() : 0;
+  const Job::Kind kind = get_job_kind(job);
+  if (kind == Job::STANDBY_LOAD) return job.parts(0).fingerprint();
+  return kind == Job::PREFIX_RESTORE && job.replaces_rows() ? job.parts(0).fingerprint() ^ backup_id : 0;
 }
 
 bool are_all_parts_staged(const proto::ImportJob& job) {

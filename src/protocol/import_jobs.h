@@ -64,6 +64,17 @@ inline bool is_job_active(const proto::ImportJob& job) { return job.state() == p
 inline Role get_required_role(const proto::ImportJob& job) {
   return job.end() <= kSystemKeyBegin ? Role::read_write : Role::admin;
 }
+
+// The name that a job of `kind` has, unless the user has chosen one for a FILE_IMPORT.
+std::string derive_job_name(proto::ImportJob::Kind kind, const KeyRange& range = {});
+// For an archive's log, which holds only the name and the range of a job.
+proto::ImportJob::Kind get_job_kind(std::string_view name, const KeyRange& range);
+// These two also decode a job from before cluster version 5.
+proto::ImportJob::Kind get_job_kind(const proto::ImportJob& job);
+// Returns the version whose rows `job` loads from the backup `backup_id`, or 0. For an untyped prefix restore from
+// another backup, the result is random.
+Version get_source_version(const proto::ImportJob& job, std::uint64_t backup_id);
+
 bool are_all_parts_staged(const proto::ImportJob& job);
 // Each returns null if there is none.
 const proto::ImportPart* find_part(const proto::ImportJob& job, std::uint32_t part_index);

@@ -35,7 +35,7 @@ bool needs_replacement_record(const proto::Topology& topology, const proto::Impo
   // A follower's jobs copy the original cluster, and only followers write to a standby cluster.
   if (topology.restore().is_standby() || job.version() <= topology.restore().first_version()) return false;
   return (job.replaces_rows() || !job.refilled_ranges().empty()) && job.end() <= kSystemKeyBegin &&
-         !job.name().starts_with(kExactRefillJobPrefix);
+         get_job_kind(job) != proto::ImportJob::EXACT_REFILL;
 }
 
 std::string make_replaced_range_key(Version version) {

@@ -22,8 +22,6 @@ namespace tillerkv {
 inline constexpr std::string_view kPublishedPartPrefix = "\xff/i/";
 inline constexpr std::string_view kStagedPartPrefix = "\xff/i/s";
 inline constexpr std::string_view kReplacedRangePrefix = "\xff/i/x";
-// Starts the name of a refill that yields exactly the lost rows.
-inline constexpr std::string_view kExactRefillJobPrefix = "lost-shards-exact";
 
 bool needs_record(const proto::ImportJob& job);
 // Whether the published `job` may have removed rows of an earlier import.

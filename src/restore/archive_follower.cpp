@@ -5,6 +5,7 @@
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
 #include "client/error_classes.h"
+#include "common/test_hooks.h"
 #include "restore/lost_shard_restore.h"
 #include "restore/skipped_ranges.h"
 #include "restore/system_rows.h"
@@ -103,7 +104,7 @@ class Follower {
 
  private:
   bool can_replay(const ArchiveSummary& summary, const RestorableInterval& interval) const {
-    return interval.min_version <= cursor_.version() + 1 &&
+    return cursor_.skipped_ranges().empty() && interval.min_version <= cursor_.version() + 1 &&
            std::ranges::any_of(summary.log_intervals, [&](const LogInterval& log) {
              return log.after_version <= cursor_.version() && interval.max_version <= log.last_version;
            });
@@ -162,8 +163,8 @@ class Follower {
 
   // Replays the log alone, and leaves the range of each import or prefix restore empty. It stops before deleting rows
   // that no command could load again: those that an inexact refill replaces, or that the archive cannot read.
-  // It also stops before a write to the prefix of a restore, whose repetition would otherwise undo half of a trade.
-  // It ends with the load of a prefix restore that the archive has copied, which keeps the old rows until its commit.
+  // It also stops before the first write to such a range, since it could apply only a part of that commit.
+  // It ends with the load of an import that the archive has copied, which keeps the old rows until its commit.
   Result<void> cross_gap(Version log_end) {
     options_.report_progress(fmt::format("a forced promotion crosses the gap after version {}", cursor_.version()));
     // The state after the last whole batch.
@@ -171,7 +172,7 @@ class Follower {
     std::uint64_t batch_time_ms = cursor_.time_ms();
     std::size_t batch_bytes = mutations_.size();
     const auto replay_commit = [&](const ArchivedCommit& commit) -> Result<void> {
-      if (!commit.is_import && cursor_.has_skipped_restore() && has_skipped_write(commit.mutations, cursor_)) {
+      if (!commit.is_import && has_skipped_write(commit.mutations, cursor_) && is_safeguard_enabled("whole_commits")) {
         mutations_.resize(batch_bytes);
         cursor_.set_version(batch_version);
         cursor_.set_time_ms(batch_time_ms);
@@ -187,17 +188,18 @@ class Follower {
       return {};
     };
     const auto skip_import = [&](const ArchivedCommit& commit) -> Result<void> {
-      if (commit.annotation == get_lost_shard_job_name(/*is_exact=*/true)) {
+      const KeyRange range = get_imported_range(commit);
+      const proto::ImportJob::Kind kind = get_job_kind(commit.annotation, range);
+      if (kind == proto::ImportJob::EXACT_REFILL) {
         return replay_commit({.version = commit.version, .commit_time_ms = commit.commit_time_ms, .ends_batch = true});
       }
-      const KeyRange range = get_imported_range(commit);
+      if (list_intact_partitions(archive_, range, commit.version)) return stop_at_import(commit);
       cursor_.set_version(commit.version - 1);
-      const bool is_prefix_restore = commit.annotation == derive_job_name("restore", range);
-      if (is_prefix_restore && list_intact_partitions(archive_, range, commit.version)) return stop_at_import(commit);
+      const bool is_prefix_restore = kind == proto::ImportJob::PREFIX_RESTORE;
       const Result<bool> must_keep_rows =
           is_prefix_restore && can_read_range(range) ? Result<bool>(false) : has_rows(range);
       RETURN_IF_ERROR(must_keep_rows);
-      if (!*must_keep_rows && add_skipped_range(range, is_prefix_restore, cursor_)) return replay_commit(commit);
+      if (!*must_keep_rows && add_skipped_range(range, cursor_)) return replay_commit(commit);
       unskippable_version_ = commit.version;
       return make_error(ErrorCode::cancelled, "the import at version {} cannot be skipped", commit.version);
     };
@@ -219,7 +221,6 @@ class Follower {
 
   Result<void> add_commit(const ArchivedCommit& commit) {
     visit_mutations(commit.mutations, [this](const Mutation& mutation) {
-      if (mutation.type != MutationType::clear_range && is_key_skipped(mutation.key, cursor_)) return;
       if (mutation.type == MutationType::set) sessions_.add_row(mutation.key, mutation.operand);
       append_converted_mutation(mutations_, mutation, skipped_count_);
     });
@@ -283,7 +284,7 @@ class Follower {
     Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client_, get_standby_job_name()));
     RETURN_IF_ERROR(imports);
     const proto::ImportJob& job = imports->job();
-    const Version begun_version = is_job_active(job) && !job.parts().empty() ? job.parts(0).fingerprint() : 0;
+    const Version begun_version = is_job_active(job) ? get_source_version(job, archive_.get_summary().backup_id) : 0;
     const bool is_resumed = begun_version >= interval.min_version && get_job_range(job) == get_whole_key_space();
     const Version version = is_resumed ? begun_version : interval.max_version;
     options_.report_progress(fmt::format("the replay cannot continue, so all rows of version {} are loaded", version));
@@ -307,7 +308,10 @@ class Follower {
     const ImportPlan plan{.job_name = get_standby_job_name(),
                           .replaces_rows = true,
                           .fingerprint = version,
-                          .cursor_condition = create_condition(*position)};
+                          .cursor_condition = create_condition(*position),
+                          .kind = proto::ImportJob::STANDBY_LOAD,
+                          .backup_id = position->state.backup_id,
+                          .backup_version = version};
     proto::StandbyCursor cursor;
     cursor.set_version(version);
     cursor.set_max_session_end(sessions_.get_max_session_end());
@@ -379,14 +383,14 @@ class FollowerSteps {
 
   Result<void> run_step(const StandbyPosition& position) {
     if (!archive_) {
-      Result<std::unique_ptr<ArchiveReader>> archive = ArchiveReader::open_archive(follow_.location);
+      Result<std::unique_ptr<ArchiveReader>> archive = ArchiveReader::open_archive(follow_.target);
       RETURN_IF_ERROR(archive);
       archive_ = std::move(*archive);
     }
     const ArchiveSummary summary = archive_->get_summary();
     if (!summary.is_continuous) {
       return make_error(ErrorCode::invalid_argument, "--follow needs a continuous archive, and {} is a one-time backup",
-                        follow_.location);
+                        follow_.target->get_location());
     }
     if (!position.state.is_complete) return load_rows(position.state);
     if (position.state.backup_id != summary.backup_id) {

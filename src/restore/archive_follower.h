@@ -6,8 +6,8 @@
 namespace tillerkv {
 
 struct FollowOptions {
-  std::string location;  // Of the archive.
-  RestorePart part;      // Of the first load.
+  std::shared_ptr<Target> target;  // Of the archive.
+  RestorePart part;                // Of the first load.
   std::function<void(const ArchiveReader&, const RestoreResult&)> report_load;
 };
 

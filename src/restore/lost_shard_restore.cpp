@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include "client/feed/log_page.h"
-#include "protocol/published_parts.h"
 #include "restore/later_commits.h"
 #include "restore/mutation_overlay.h"
 #include "restore/prefix_restore.h"
@@ -11,6 +10,10 @@
 
 namespace tillerkv {
 namespace {
+
+proto::ImportJob::Kind get_refill_kind(bool is_exact) {
+  return is_exact ? proto::ImportJob::EXACT_REFILL : proto::ImportJob::FORCED_REFILL;
+}
 
 struct RangePlan {
   RestoredRange restored;
@@ -146,8 +149,10 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
   const bool is_exact = plan.restored.missing_versions.empty();
   RETURN_IF_ERROR(
       abort_outdated_job(database, {.job_name = get_lost_shard_job_name(!is_exact)}, options.request_timeout));
-  const ImportPlan import{
-      .job_name = get_lost_shard_job_name(is_exact), .replaces_rows = true, .fingerprint = compute_fingerprint(plan)};
+  const ImportPlan import{.job_name = get_lost_shard_job_name(is_exact),
+                          .replaces_rows = true,
+                          .fingerprint = compute_fingerprint(plan),
+                          .kind = get_refill_kind(is_exact)};
   // Another command may have refilled the range, and clients may have written to it since.
   const auto check_range_is_lost = [&] -> Result<void> {
     Result<std::vector<KeyRange>> readable_ranges = blocking::wait_for(list_readable_ranges(client, range));
@@ -161,9 +166,7 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
 
 }  // namespace
 
-std::string get_lost_shard_job_name(bool is_exact) {
-  return derive_job_name(is_exact ? kExactRefillJobPrefix : "lost-shards", {});
-}
+std::string get_lost_shard_job_name(bool is_exact) { return derive_job_name(get_refill_kind(is_exact)); }
 
 Result<std::string> find_lost_shard_job_name(const client::RawClient& client) {
   const Result<proto::ImportReply> exact =

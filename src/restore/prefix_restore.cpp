@@ -166,12 +166,9 @@ Result<void> check_crossing_commits(const PrefixRestorePlan& plan) {
 }
 
 std::optional<Version> find_restored_version(const proto::ImportJob& job, const ArchiveReader& archive) {
+  if (get_job_kind(job) != proto::ImportJob::PREFIX_RESTORE) return std::nullopt;
+  const Version version = get_source_version(job, archive.get_summary().backup_id);
   const KeyRange range = get_job_range(job);
-  if (!job.replaces_rows() || job.name() != derive_job_name("restore", range) || job.parts_size() != 1) {
-    return std::nullopt;
-  }
-  // Backup IDs are random, so the fingerprint of another backup gives no version of this one.
-  const Version version = job.parts(0).fingerprint() ^ archive.get_summary().backup_id;
   return list_intact_partitions(archive, range, version) ? std::optional(version) : std::nullopt;
 }
 
@@ -186,9 +183,12 @@ Result<RestoreResult> restore_prefix(const Database& database, const TopologySou
     RETURN_IF_ERROR(find_crossing_commits(client, fetch_topology, archive, range, plan.crossing_commits));
     return is_forced ? Result<void>() : check_crossing_commits(plan);
   };
-  const ImportPlan import{.job_name = derive_job_name("restore", range),
+  const ImportPlan import{.job_name = derive_job_name(proto::ImportJob::PREFIX_RESTORE, range),
                           .replaces_rows = true,
-                          .fingerprint = backup_id ^ plan.backup_version};
+                          .fingerprint = backup_id ^ plan.backup_version,
+                          .kind = proto::ImportJob::PREFIX_RESTORE,
+                          .backup_id = backup_id,
+                          .backup_version = plan.backup_version};
   Result<Version> version = plan.has_changes()
                                 ? import_rows(database, import, create_range_reader(archive, plan.backup_version),
                                               plan.layout, options, check_reservation)

@@ -5,6 +5,7 @@
 #include "archive/history.h"
 #include "archive/manifest.h"
 #include "common/bytes.h"
+#include "common/test_hooks.h"
 #include "protocol/published_parts.h"
 #include "protocol/restore_state.h"
 #include "restore/system_rows.h"
@@ -17,6 +18,12 @@ using Restore = proto::AdminRequest::Restore;
 
 constexpr Duration kBeginRetryDelay = 50ms;
 constexpr Duration kEmptinessReadTimeout = 2s;
+
+struct VersionChoice {
+  Version version = 0;
+  Version replaced_version = 0;  // Of an incomplete restore, or 0.
+  bool is_default = false;       // See RestoreState::is_default_version.
+};
 
 // Returns a current version, if the cluster has no row at it but the records of imports that were never published.
 Result<Version> find_empty_version(const client::RawClient& client) {
@@ -41,12 +48,13 @@ Result<Version> find_empty_version(const client::RawClient& client) {
   }
 }
 
-Result<RestoreState> begin_restore(const Database& database, std::uint64_t backup_id, Version backup_version,
-                                   bool is_default_version, Duration timeout) {
+Result<RestoreState> begin_restore(const Database& database, std::uint64_t backup_id, const VersionChoice& choice,
+                                   Duration timeout) {
   const Instant deadline = blocking::get_time() + timeout;
-  proto::CommitRequest request = create_restore_request(Restore::BEGIN, backup_id, backup_version);
+  proto::CommitRequest request = create_restore_request(Restore::BEGIN, backup_id, choice.version);
   Restore& step = *request.mutable_admin()->mutable_restore();
-  step.set_is_default_version(is_default_version);
+  step.set_is_default_version(choice.is_default);
+  step.set_replaced_version(choice.replaced_version);
   step.set_skipped_count(blocking::draw_integer(kMinSkippedCount, kMaxSkippedCount));
   while (true) {
     Result<proto::CommitReply> reply = blocking::wait_for(client::RawClient(database, timeout).send_commit(request));
@@ -78,6 +86,18 @@ Result<void> check_lost_ranges(const ArchiveReader& archive, Version version, co
   return check_range("", ". To restore this version without the lost rows, add --force");
 }
 
+// Returns the version that a restore of `version` ends at. It is earlier if the restore leaves out the range of an
+// uncopied import, to which a commit has written.
+Result<Version> find_end_version(const ArchiveReader& archive, Version version, const ClusterRestoreOptions& restore) {
+  if (restore.lost_user_ranges != LostRanges::skip || !is_safeguard_enabled("whole_commits")) return version;
+  Result<Version> end_version = archive.find_whole_commit_version(version);
+  if (!end_version || *end_version == version || !restore.version) return end_version;
+  return make_error(ErrorCode::range_lost,
+                    "version {0} would hold only a part of a commit that wrote to the range of an import, which the "
+                    "writer has not copied. The newest version with whole commits is {1}: pass --version {1}",
+                    version, *end_version);
+}
+
 // Parts and sorted runs are selected by the indexes of partitions. Those of one version of an archive change when its
 // writer copies rows again, also outside a gap.
 std::uint64_t compute_fingerprint(const ArchiveSummary& summary, std::span<const ArchivePartition> partitions) {
@@ -106,21 +126,17 @@ Result<proto::ImportJob> query_restore_job(const client::RawClient& client, cons
   return job;
 }
 
-// Adapts `plan` to the `job` of an earlier command of the incomplete restore.
-void continue_restore_job(const proto::ImportJob& job, ImportPlan& plan) {
-  if (job.state() != proto::ImportJob::PUBLISHED) {
-    plan.replaces_rows = job.replaces_rows();
-  } else if (job.part_count() > 1) {
-    // Its version is outside every gap, so any partitions yield the same rows.
-    plan.fingerprint = job.parts(0).fingerprint();
-  } else {
-    // It may lack a range that the archive has now. The leader refuses the replacement once the restore is complete.
-    plan.replaces_rows = job.parts(0).fingerprint() != plan.fingerprint;
-  }
+// Whether an earlier command has published the rows of `plan`. A single part may have left out a range that the archive
+// has now. The version of several parts is outside every gap, so any partitions yield the same rows.
+bool has_published_plan(const proto::ImportJob& job, const ImportPlan& plan) {
+  return job.state() == proto::ImportJob::PUBLISHED && plan.has_source_of(job) &&
+         (job.part_count() > 1 || job.parts(0).fingerprint() == plan.fingerprint);
 }
 
-Result<RestoreResult> restore_version(const Database& database, const ArchiveReader& archive, Version backup_version,
-                                      const ClusterRestoreOptions& restore, const TransferOptions& options) {
+Result<RestoreResult> restore_version(const Database& database, const ArchiveReader& archive,
+                                      const VersionChoice& choice, const ClusterRestoreOptions& restore,
+                                      const TransferOptions& options) {
+  const Version backup_version = choice.version;
   const ArchiveSummary summary = archive.get_summary();
   const std::uint64_t backup_id = summary.backup_id;
   RETURN_IF_ERROR(check_lost_ranges(archive, backup_version, restore));
@@ -145,24 +161,29 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
                                   [](std::string_view, std::string_view) { return Result<void>(); }));
   }
 
-  Result<RestoreState> state = begin_restore(database, backup_id, backup_version,
-                                             !restore.version && !restore.is_standby, options.request_timeout);
+  Result<RestoreState> state = begin_restore(database, backup_id, choice, options.request_timeout);
   RETURN_IF_ERROR(state);
   const auto load_rows = [&] -> Result<Version> {
     const client::RawClient client(database, options.request_timeout);
-    ImportPlan plan{.job_name = derive_job_name("restore", get_whole_key_space()),
+    ImportPlan plan{.job_name = derive_job_name(proto::ImportJob::CLUSTER_RESTORE),
                     .part_count = restore.part.count,
-                    .fingerprint = compute_fingerprint(summary, *partitions)};
+                    .fingerprint = compute_fingerprint(summary, *partitions),
+                    .kind = proto::ImportJob::CLUSTER_RESTORE,
+                    .backup_id = backup_id,
+                    .backup_version = backup_version};
     const Result<proto::ImportJob> job = query_restore_job(client, plan);
     RETURN_IF_ERROR(job);
-    continue_restore_job(*job, plan);
+    // The leader refuses the replacement once the restore is complete.
+    plan.replaces_rows = job->replaces_rows() || job->state() == proto::ImportJob::PUBLISHED;
     // Of two parts that begin concurrently, the later one finds the other here.
     const auto check_other_parts = [&] -> Result<void> {
       RETURN_IF_ERROR(query_restore_job(client, plan));
       return {};
     };
-    Result<Version> version = import_rows(database, plan, convert_system_rows(read_range, state->skipped_count),
-                                          *layout, options, check_other_parts);
+    Result<Version> version = has_published_plan(*job, plan)
+                                  ? job->version()
+                                  : import_rows(database, plan, convert_system_rows(read_range, state->skipped_count),
+                                                *layout, options, check_other_parts);
     if (!version || *version == 0) return version;
     proto::CommitRequest request = create_restore_request(Restore::FINISH, backup_id, backup_version);
     request.mutable_admin()->mutable_restore()->set_session_sequence_floor(sessions.draw_sequence_floor());
@@ -177,32 +198,47 @@ Result<RestoreResult> restore_version(const Database& database, const ArchiveRea
                     version.error().message);
 }
 
-// Fails unless a restore without a requested version may continue the incomplete one of `state`. Only its repetition or
-// another of its parts may, or a follower, which replays the later commits.
-Result<void> check_begun_version(const client::RawClient& client, const ArchiveSummary& summary,
-                                 const RestoreState& state, bool is_standby) {
+// Whether a restore without a requested version continues the incomplete one of `state`, whose newest job is `job`.
+// Only its repetition or another of its parts does, or a follower, which replays the later commits.
+bool continues_begun_version(const ArchiveReader& archive, const RestoreState& state, const proto::ImportJob& job,
+                             const ClusterRestoreOptions& restore) {
   const Version version = state.backup_version;
-  const Version newest_version = find_newest_version(summary, /*allows_partial=*/!is_standby).value_or(0);
-  if (newest_version <= version) return {};
-  if (is_standby) {
-    const auto interval = std::ranges::lower_bound(summary.intervals, version, {}, &RestorableInterval::max_version);
-    if (interval->min_version <= version) return {};
-    return make_error(ErrorCode::invalid_argument,
-                      "the cluster holds a part of version {}, which the archive can no longer restore; create the "
-                      "cluster again",
-                      version);
-  }
-  if (state.is_default_version) {
+  const ArchiveSummary summary = archive.get_summary();
+  const bool is_intact = std::ranges::any_of(summary.intervals, [&](const RestorableInterval& interval) {
+    return interval.min_version <= version && version <= interval.max_version;
+  });
+  const bool is_aborted = job.state() == proto::ImportJob::ABORTED &&
+                          (job.kind() == proto::ImportJob::UNTYPED || job.source_version() == version);
+  return is_intact && (restore.is_standby || (state.is_default_version && !is_aborted));
+}
+
+// An incomplete cluster has served nothing, so another version may replace the one that it has begun to load.
+Result<VersionChoice> choose_version(const client::RawClient& client, const ArchiveReader& archive,
+                                     const ClusterRestoreOptions& restore) {
+  const Result<RestoreState> state = read_restore_state(client);
+  RETURN_IF_ERROR(state);
+  VersionChoice choice;
+  if (state->is_in_progress() && state->backup_id == archive.get_summary().backup_id && state->backup_version != 0) {
+    RETURN_IF_ERROR(archive.refresh_summary());
     const Result<proto::ImportReply> imports =
-        blocking::wait_for(query_imports(client, derive_job_name("restore", get_whole_key_space())));
+        blocking::wait_for(query_imports(client, derive_job_name(proto::ImportJob::CLUSTER_RESTORE)));
     RETURN_IF_ERROR(imports);
-    if (imports->job().state() != proto::ImportJob::ABORTED) return {};
+    const proto::ImportJob& job = imports->job();
+    if (!restore.version && continues_begun_version(archive, *state, job, restore)) {
+      return VersionChoice{.version = state->backup_version, .is_default = !restore.is_standby};
+    }
+    // The other parts would never learn that their rows were discarded.
+    if (!is_job_active(job) || job.part_count() <= 1) choice.replaced_version = state->backup_version;
   }
-  return make_error(ErrorCode::invalid_argument,
-                    "the cluster has begun to load version {0}, and the archive's newest is {1}. Nothing was changed. "
-                    "For the newest, run this command with --follow and then `tillerkv promote`, or use a new cluster; "
-                    "to give up the later commits, add --version {0}",
-                    version, newest_version);
+  const Result<Version> version =
+      restore.version ? archive.find_batch_end(*restore.version)
+                      : find_newest_version(archive.get_summary(), /*allows_partial=*/!restore.is_standby);
+  RETURN_IF_ERROR(version);
+  const Result<Version> end_version = find_end_version(archive, *version, restore);
+  RETURN_IF_ERROR(end_version);
+  choice.version = *end_version;
+  choice.is_default = !restore.version && !restore.is_standby && *end_version == *version;
+  return choice;
 }
 
 }  // namespace
@@ -237,32 +273,21 @@ Result<void> reserve_cluster(const Database& database, std::uint64_t backup_id, 
       blocking::wait_for(confirm_history({database, std::min(timeout, kEmptinessReadTimeout)}));
   RETURN_IF_ERROR(history);
   // A leader of release 0.3.0 would accept no other version afterwards.
-  if (history->description.epoch() != 0)
-    RETURN_IF_ERROR(begin_restore(database, backup_id, 0, /*is_default_version=*/false, timeout));
+  if (history->description.epoch() != 0) RETURN_IF_ERROR(begin_restore(database, backup_id, {}, timeout));
   return {};
 }
 
 Result<RestoreResult> restore_cluster(const Database& database, const ArchiveReader& archive,
                                       const ClusterRestoreOptions& restore, const TransferOptions& options) {
-  const auto select_version = [&] -> Result<Version> {
-    if (restore.version) return archive.find_batch_end(*restore.version);
-    Result<RestoreState> state = read_restore_state({database, options.request_timeout});
-    RETURN_IF_ERROR(state);
-    if (!state->is_in_progress() || state->backup_id != archive.get_summary().backup_id || state->backup_version == 0) {
-      return find_newest_version(archive.get_summary(), /*allows_partial=*/!restore.is_standby);
-    }
-    const Result<ArchiveSummary> summary = archive.refresh_summary();
-    RETURN_IF_ERROR(summary);
-    RETURN_IF_ERROR(check_begun_version({database, options.request_timeout}, *summary, *state, restore.is_standby));
-    return state->backup_version;
-  };
-  const Result<Version> version = select_version();
-  RETURN_IF_ERROR(version);
-  Result<RestoreResult> result = restore_version(database, archive, *version, restore, options);
+  const client::RawClient client(database, options.request_timeout);
+  const Result<VersionChoice> choice = choose_version(client, archive, restore);
+  RETURN_IF_ERROR(choice);
+  Result<RestoreResult> result = restore_version(database, archive, *choice, restore, options);
   if (result || result.error().code != ErrorCode::invalid_argument) return result;
   // Another part may have begun the restore meanwhile, with the version that was the newest at its own start.
-  const Version begun_version = select_version().value_or(*version);
-  return begun_version == *version ? result : restore_version(database, archive, begun_version, restore, options);
+  const Result<VersionChoice> begun = choose_version(client, archive, restore);
+  const bool can_join = begun && begun->version != choice->version && begun->replaced_version == 0;
+  return can_join ? restore_version(database, archive, *begun, restore, options) : result;
 }
 
 }  // namespace tillerkv

@@ -16,7 +16,8 @@ struct RestoreResult {
 };
 
 struct ClusterRestoreOptions {
-  // By default the newest when the restore first began. It is rounded down to the end of a batch.
+  // By default the newest when the restore first began. It is rounded down to the end of a batch, and replaces the
+  // version of an incomplete restore, unless that has several parts.
   std::optional<Version> version;
   RestorePart part;
   bool is_standby = false;                         // The cluster then refuses commits until its promotion.

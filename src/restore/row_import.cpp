@@ -127,8 +127,8 @@ Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan
   Result<proto::ImportReply> imports = blocking::wait_for(query_imports({database, timeout}, plan.job_name));
   RETURN_IF_ERROR(imports);
   const proto::ImportJob& job = imports->job();
-  const bool is_resumable =
-      get_job_range(job) == plan.range && (job.parts().empty() || job.parts(0).fingerprint() == plan.fingerprint);
+  const bool is_resumable = get_job_range(job) == plan.range && plan.has_source_of(job) &&
+                            (job.parts().empty() || job.parts(0).fingerprint() == plan.fingerprint);
   if (job.id() != 0 && is_job_active(job) && !is_resumable) {
     RETURN_IF_ERROR(abort_import(database, job.name(), get_job_range(job), timeout));
   }

@@ -43,15 +43,15 @@ Result<RowLayout> scan_partitions(const RangeReader& read_range, std::span<const
                                   TransferOptions options, const RestorePart& part = {},
                                   LostRanges lost_ranges = LostRanges::fail);
 
-// Replaces the rows in the range of `layout`. `plan` supplies only job_name, fingerprint, replaces_rows and
-// cursor_condition. `check_reservation` runs once the range rejects writes, and aborts the job by invalid_argument.
+// Replaces the rows in the range of `layout`. `plan` supplies all but the range, the part and the sample.
+// `check_reservation` runs once the range rejects writes, and aborts the job by invalid_argument.
 // It resumes or replaces an interrupted job with that name. Returns ImportResult::version.
 Result<Version> import_rows(const Database& database, ImportPlan plan, const RangeReader& read_range,
                             const RowLayout& layout, const TransferOptions& options,
                             const std::function<Result<void>()>& check_reservation = {});
 
-// Aborts the active job with the name of `plan`, unless it can be resumed with the plan's range and fingerprint. No
-// job has an empty range.
+// Aborts the active job with the name of `plan`, unless it can be resumed with the plan's range, source and
+// fingerprint. No job has an empty range.
 Result<void> abort_outdated_job(const Database& database, const ImportPlan& plan, Duration timeout);
 
 // Returns the lost partitions in key order, and joins the ranges of adjacent ones that have the same cause.

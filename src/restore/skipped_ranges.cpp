@@ -10,9 +10,15 @@ namespace {
 // The cursor is part of an administrative request, whose limit is 16 KiB.
 constexpr std::size_t kMaxCursorBytes = 15'000;
 
+bool is_key_skipped(std::string_view key, const proto::StandbyCursor& cursor) {
+  const auto range = std::ranges::partition_point(cursor.skipped_ranges(),
+                                                  [&](const proto::KeyRange& other) { return other.end() <= key; });
+  return range != cursor.skipped_ranges().end() && range->begin() <= key;
+}
+
 }  // namespace
 
-bool add_skipped_range(KeyRange range, bool is_prefix_restore, proto::StandbyCursor& cursor) {
+bool add_skipped_range(KeyRange range, proto::StandbyCursor& cursor) {
   if (range.end > kSystemKeyBegin) return false;
   for (const proto::KeyRange& other : cursor.skipped_ranges()) {
     if (other.end() <= range.begin || range.end <= other.begin()) continue;
@@ -20,7 +26,7 @@ bool add_skipped_range(KeyRange range, bool is_prefix_restore, proto::StandbyCur
   }
   proto::StandbyCursor next = cursor;
   remove_skipped_ranges(range, next);
-  next.set_has_skipped_restore(cursor.has_skipped_restore() || is_prefix_restore);
+  next.set_has_skipped_restore(true);
   proto::KeyRange& added = *next.add_skipped_ranges();
   added.set_begin(range.begin);
   added.set_end(range.end);
@@ -38,12 +44,6 @@ void remove_skipped_ranges(const KeyRange& loaded_range, proto::StandbyCursor& c
   };
   ranges.erase(std::remove_if(ranges.begin(), ranges.end(), is_loaded), ranges.end());
   if (ranges.empty()) cursor.clear_has_skipped_restore();
-}
-
-bool is_key_skipped(std::string_view key, const proto::StandbyCursor& cursor) {
-  const auto range = std::ranges::partition_point(cursor.skipped_ranges(),
-                                                  [&](const proto::KeyRange& other) { return other.end() <= key; });
-  return range != cursor.skipped_ranges().end() && range->begin() <= key;
 }
 
 bool has_skipped_write(std::string_view mutations, const proto::StandbyCursor& cursor) {

@@ -35,9 +35,10 @@ Result<StandbyPosition> read_position_once(const client::RawClient& client) {
     return make_error(ErrorCode::corruption, "the row {} is no StandbyCursor", quote_key(kStandbyCursorKey));
   }
 
-  if (const proto::ImportJob& job = imports->job();
-      job.state() == proto::ImportJob::PUBLISHED && job.parts(0).fingerprint() >= position.cursor.version()) {
-    position.cursor.set_version(job.parts(0).fingerprint());
+  const proto::ImportJob& job = imports->job();
+  if (const Version version = get_source_version(job, position.state.backup_id);
+      job.state() == proto::ImportJob::PUBLISHED && version >= position.cursor.version()) {
+    position.cursor.set_version(version);
     remove_skipped_ranges(get_job_range(job), position.cursor);
   }
   return position;
@@ -117,7 +118,7 @@ proto::CursorCondition create_condition(const StandbyPosition& position) {
   return condition;
 }
 
-std::string get_standby_job_name() { return derive_job_name("standby", {}); }
+std::string get_standby_job_name() { return derive_job_name(proto::ImportJob::STANDBY_LOAD); }
 
 Result<StandbyPosition> read_standby_position(const client::RawClient& client) {
   const Instant deadline = blocking::get_time() + client.get_timeout();

@@ -14,8 +14,7 @@ struct StandbyPosition {
   bool has_lost_system_rows() const { return !lost_ranges.empty() && lost_ranges.back().end > kSystemKeyBegin; }
 };
 
-// The name of each import by a follower. Its fingerprint is the archive's version, to which its publication moves the
-// cursor.
+// The name of each import by a follower.
 std::string get_standby_job_name();
 
 proto::CursorCondition create_condition(const StandbyPosition& position);

@@ -18,6 +18,7 @@ from archive_support import (
     run_offline,
     scan_backup,
     start_archiver,
+    start_log_only_archiver,
     wait_for_version,
 )
 from local_cluster import wait_until
@@ -258,26 +259,25 @@ def test_import_succeeds_if_the_target_of_the_writer_hangs(start_cluster, store,
     assert read_rows(cluster) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="an import does not wait for a stopped writer")
-def test_import_during_writer_outage_is_restorable_with_later_commits(start_cluster, tmp_path):
+def test_import_during_writer_outage_reports_that_its_rows_are_not_archived(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     rows = [(b"catalog/%02d" % index, random.randbytes(250_000).hex().encode()) for index in range(12)]
     with start_archiver(cluster, target):
         pass
-    require_success(cluster, "import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+    command = ("import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
+    result = require_success(cluster, *command)
+    assert (result["is_archived"], result["archives"]) == (False, [])
     version = require_success(cluster, "set", "item", "sword")["version"]
-    # The limit stands for a long copy: the writer stores the log, and no file of the imported rows.
-    command = ["prlimit", "--fsize=2000000", *cluster.build_command("backup", target, "--continuous")]
-    with subprocess.Popen(command) as writer:
-        try:
-            wait_until(lambda: is_restorable(target, "--prefix", "item", "--version", version), "the later commit")
-        finally:
-            writer.kill()
-    if not is_restorable(target, "--prefix", "catalog/", "--version", version):
-        raise LookupError("the archive lacks the imported rows")
+    with start_log_only_archiver(cluster, target):
+        wait_until(lambda: is_restorable(target, "--prefix", "item", "--version", version), "the later commit")
+    assert not is_restorable(target, "--prefix", "catalog/", "--version", version)
+    with start_archiver(cluster, target):
+        result = require_success(cluster, *command)
+    (summary,) = read_lines("restore", target, "--verify-only")
+    assert (result["is_archived"], result["archives"]) == (True, [summary["backup_id"]])
+    assert scan_backup(target, "--prefix", "catalog/", "--version", version) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="both writers report the same archive ID")
 def test_import_waits_for_the_writer_of_each_copy_of_an_archive(start_cluster, tmp_path):
     cluster, target, copied_target = start_cluster(), tmp_path / "archive", tmp_path / "copy"
     path = write_file(tmp_path / "rows.jsonl", [(b"catalog/1", random.randbytes(250_000).hex().encode())])
@@ -287,14 +287,12 @@ def test_import_waits_for_the_writer_of_each_copy_of_an_archive(start_cluster, t
     with start_archiver(cluster, target), start_archiver(cluster, copied_target) as writer:
         # The limit lets this writer store the log, and no file of the imported rows.
         resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
-        exit_code, result = run_command(cluster, "import", "--prefix", "catalog/", path, "--timeout", 120)
-        writer.kill()
-    if exit_code == 0 and not is_restorable(copied_target, "--version", result["version"]):
-        raise LookupError("the copy of the archive lacks the imported rows")
-    assert exit_code == 3
+        exit_code, result = run_command(cluster, "import", "--prefix", "catalog/", path, "--timeout", 20)
+    assert exit_code == 4 and "cannot copy rows" in result["error"]["message"]
+    assert read_rows(cluster) == []
 
 
-def test_import_fails_after_its_commit_if_the_writer_stops_during_the_copy(start_cluster, tmp_path):
+def test_import_publishes_nothing_if_the_writer_stops_during_the_copy(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     rows = [(b"catalog/%02d" % index, b"%02d" % index * 250_000) for index in range(80)]
     path = write_file(tmp_path / "rows.jsonl", rows)
@@ -305,20 +303,29 @@ def test_import_fails_after_its_commit_if_the_writer_stops_during_the_copy(start
                 assert any("is copying rows" in line for line in process.stderr)
                 writer.kill()
                 process.communicate(timeout=200)
-                assert process.returncode == 3
+                assert process.returncode == 4
             finally:
                 process.kill()
-    assert read_rows(cluster) == rows
+    assert read_rows(cluster) == []
+
+    # The next writer removes the files of the aborted job.
+    require_success(cluster, "import", "--prefix", "catalog/", "--abort")
+    paths = [path for path in target.glob("*.rows") if path.stat().st_size > 1000]
+    assert paths
+    with start_archiver(cluster, target):
+        wait_until(lambda: not any(path.exists() for path in paths), "the removal of the staged files")
 
 
-def test_import_succeeds_if_the_writer_completes_the_copy_after_sigterm(start_cluster, tmp_path):
+def test_repeated_import_succeeds_if_the_writer_completes_the_copy_after_sigterm(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     rows = [(b"catalog/1", random.randbytes(250_000).hex().encode())]
     path = write_file(tmp_path / "rows.jsonl", rows)
     command = cluster.build_command("import", "--prefix", "catalog/", path, "--timeout", 60)
-    with start_archiver(cluster, target) as writer:
-        # The limit lets the writer store the log, and no file of the imported rows.
-        resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (200_000, resource.RLIM_INFINITY))
+    with start_archiver(cluster, target):
+        pass
+    subprocess.run(command, check=True)
+    with start_log_only_archiver(cluster, target, 200_000) as writer:
+        wait_until(lambda: read_lines("history", target, "--prefix", "catalog/"), "the archiving of the import")
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
             try:
                 assert any("cannot copy rows" in line for line in process.stderr)
@@ -351,7 +358,7 @@ def test_import_waits_for_a_writer_that_restarts_during_the_copy(start_cluster, 
     assert scan_backup(target) == rows
 
 
-def test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it(start_cluster, tmp_path):
+def test_import_publishes_nothing_if_the_running_writer_cannot_copy_it(start_cluster, tmp_path):
     cluster, target = start_cluster(), tmp_path / "archive"
     rows = [(b"catalog/%02d" % index, random.randbytes(250_000).hex().encode()) for index in range(12)]
     command = ("import", "--prefix", "catalog/", write_file(tmp_path / "rows.jsonl", rows))
@@ -359,8 +366,8 @@ def test_import_fails_after_its_commit_if_the_running_writer_cannot_copy_it(star
         # The limit lets the writer store the log, and no file of the imported rows.
         resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (2_000_000, resource.RLIM_INFINITY))
         exit_code, result = run_command(cluster, *command, "--timeout", 20)
-        assert exit_code == 3 and "may not be archived" in result["error"]["message"]
-        assert read_rows(cluster) == rows
+        assert exit_code == 4 and "cannot copy rows" in result["error"]["message"]
+        assert read_rows(cluster) == []
         resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
         version = require_success(cluster, *command)["version"]
     assert scan_backup(target, "--version", version) == rows

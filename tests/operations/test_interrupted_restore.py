@@ -23,7 +23,7 @@ def repeat_forced_restore(start_cluster, tmp_path, is_gap_closed):
     source, restored, archive = start_cluster(), start_cluster("--nodes", 1), tmp_path / "archive"
     with start_archiver(source, archive):
         pass
-    archive_uncopied_import(source, archive, tmp_path)
+    other_rows = archive_uncopied_import(source, archive, tmp_path)
     with start_node_proxy(restored.nodes[0], FINISH_REQUEST) as proxy:
         restored.wait_for_leader()
         with subprocess.Popen([BINARY, "restore", archive, "--force", "--addresses", proxy.address]) as restore:
@@ -37,8 +37,8 @@ def repeat_forced_restore(start_cluster, tmp_path, is_gap_closed):
         exit_code, result = run_command(restored, "restore", archive, "--force")
         if exit_code != 0:
             raise ChildProcessError(result)
-        expected_rows = [row for row in read_rows(source) if not (result["lost_ranges"] and row[0].startswith(b"p/"))]
-        assert read_rows(restored) == expected_rows
+        assert bool(result["lost_ranges"]) != is_gap_closed
+        assert read_rows(restored) == (read_rows(source) if is_gap_closed else other_rows)
 
 
 def test_forced_restore_is_repeated_after_its_publication(start_cluster, tmp_path):

@@ -9,7 +9,14 @@ import subprocess
 
 import pytest
 import tillerkv
-from archive_support import read_lines, start_archiver, wait_for_version
+from archive_support import (
+    archive_log_until_write,
+    scan_backup,
+    start_log_only_archiver,
+    read_lines,
+    start_archiver,
+    wait_for_version,
+)
 from local_cluster import wait_until
 from lost_shard_support import find_user_shard, kill_shard_replicas, kill_user_shard
 from node_proxy import start_node_proxy
@@ -82,7 +89,7 @@ def test_forced_promotion_keeps_rows_and_commits_after_uncopied_refill(start_clu
         archiver.kill()
         wait_for_follower_report(standby)
         assert require_success(standby, "promote", "--force", "--timeout", 240)["lost_ranges"] == []
-    assert read_rows(standby) == read_rows(source)
+    assert read_rows(standby) == read_rows(source) == scan_backup(archive)
 
 
 def import_row_below_key(cluster, directory, key):
@@ -91,8 +98,8 @@ def import_row_below_key(cluster, directory, key):
     require_success(cluster, "import", "--prefix", key.decode() + "/", path)
 
 
-def promote_after_uncopied_forced_refill(start_cluster, tmp_path):
-    """Returns the rows from before the refill, and those of the promoted cluster."""
+def promote_after_forced_refill(start_cluster, tmp_path, is_writer_stopped):
+    """Returns the rows that the promoted cluster should have, and those that it has."""
     large_value = random.randbytes(500_000)
     with contextlib.ExitStack() as stack:
 
@@ -109,30 +116,32 @@ def promote_after_uncopied_forced_refill(start_cluster, tmp_path):
         source, standby, (archive, archiver) = setup.cluster, start_cluster(), setup.result
         stack.enter_context(BackgroundCommand(standby, "restore", archive, "--follow"))
         wait_until(lambda: standby.get_status().get("is_standby_cluster"), "the first load", timeout=300)
-        # The limit lets the writer store the log, and no file of the refilled rows.
-        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
+        if is_writer_stopped:
+            archiver.kill()
         declare_disks_lost(source, setup.shard["replicas"])
         command = ("restore", setup.backup, "--lost-shards", "--force")
-        with run_until_report(source, "waiting until they are archived", *command):
-            pass
-        require_success(source, "set", "later", "value")
-        wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
-        archiver.kill()
+        assert require_success(source, *command)["is_archived"] != is_writer_stopped
+        version = require_success(source, "set", "later", "value")["version"]
+        if not is_writer_stopped:
+            wait_for_version(archive, version)
+            archiver.kill()
+            assert require_success(standby, "promote", "--timeout", 240)["lost_ranges"] == []
+            return dict(read_rows(source)), dict(read_rows(standby))
+        archive_log_until_write(source, archive, "later", max_file_bytes=200_000)
         wait_for_follower_report(standby)
         assert require_success(standby, "promote", "--force", "--timeout", 240)["lost_ranges"] == []
     return setup.rows | {setup.key: large_value, setup.key + b"/imported": b""}, dict(read_rows(standby))
 
 
 def test_forced_promotion_stops_before_uncopied_forced_refill(start_cluster, tmp_path):
-    expected_rows, promoted_rows = promote_after_uncopied_forced_refill(start_cluster, tmp_path)
+    expected_rows, promoted_rows = promote_after_forced_refill(start_cluster, tmp_path, is_writer_stopped=True)
     # The original cluster never held both the imported row and the later one.
     assert promoted_rows == expected_rows
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="a follower does not cross a refill that needed --force")
-def test_forced_promotion_keeps_commits_after_uncopied_forced_refill(start_cluster, tmp_path):
-    _, promoted_rows = promote_after_uncopied_forced_refill(start_cluster, tmp_path)
-    assert promoted_rows[b"later"] == b"value"
+def test_promotion_keeps_commits_after_forced_refill(start_cluster, tmp_path):
+    expected_rows, promoted_rows = promote_after_forced_refill(start_cluster, tmp_path, is_writer_stopped=False)
+    assert promoted_rows[b"later"] == b"value" and promoted_rows == expected_rows
 
 
 def test_abort_ends_forced_and_exact_refill(start_cluster, tmp_path):
@@ -251,16 +260,24 @@ def test_repeated_import_fails_after_forced_refill_has_omitted_its_rows(start_cl
     assert "has replaced its rows" in require_failure(setup.cluster, *command)
 
 
-def test_import_fails_if_its_range_is_lost_before_it_is_archived(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_refilled", [False, True])
+def test_import_fails_if_its_range_is_lost_before_it_is_archived(start_cluster, tmp_path, is_refilled):
     cluster, path = start_cluster("--tables", 6), write_file(tmp_path / "rows", generate_rows(b"p/", 1, 900_000))
-    with start_archiver(cluster, tmp_path / "archive") as archiver:
-        # The limit lets the writer store the log, and no file of the imported rows.
-        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
-        command = ("import", "--prefix", "p/", path, "--timeout", 600)
+    archive, command = tmp_path / "archive", ("import", "--prefix", "p/", path, "--timeout", 600)
+    with start_archiver(cluster, archive):
+        pass
+    require_success(cluster, *command)
+    with start_log_only_archiver(cluster, archive, max_file_bytes=200_000):
+        wait_until(lambda: read_lines("history", archive, "--prefix", "p/"), "the archiving of the import")
         with run_until_report(cluster, "cannot copy rows", *command) as importer:
+            if is_refilled:
+                importer.send_signal(signal.SIGSTOP)
             lose_shard(
                 cluster, select_shard=lambda shards: [item for item in shards if item["begin"] in ("", "p/")][-1]
             )
+            if is_refilled:
+                require_success(cluster, "restore", archive, "--lost-shards", "--force", "--timeout", 300)
+                importer.send_signal(signal.SIGCONT)
             assert "have been lost since" in importer.stderr.read()
             assert importer.wait() == 3
 
@@ -446,7 +463,7 @@ def test_standby_without_cursor_is_promoted_after_uncopied_import(start_cluster,
     source, standby, archive = start_cluster(), start_cluster("--tables", 6), tmp_path / "archive"
     with start_archiver(source, archive), start_follower(source, standby, archive):
         pass
-    archive_uncopied_import(source, archive, tmp_path)
+    other_rows = archive_uncopied_import(source, archive, tmp_path)
     lose_shard(standby)
     with subprocess.Popen(standby.build_command("restore", archive, "--follow"), stderr=subprocess.PIPE) as follower:
         try:
@@ -456,7 +473,7 @@ def test_standby_without_cursor_is_promoted_after_uncopied_import(start_cluster,
         finally:
             follower.kill()
     assert result["lost_ranges"] == [{"begin": "p/", "end": "p0"}]
-    assert read_rows(standby) == [row for row in read_rows(source) if not row[0].startswith(b"p/")]
+    assert read_rows(standby) == other_rows
 
 
 @pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="a reload could undo the commits of the missing file")

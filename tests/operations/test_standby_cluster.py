@@ -11,7 +11,7 @@ import subprocess
 
 import pytest
 import tillerkv
-from archive_support import read_lines, start_archiver, wait_for_version
+from archive_support import archive_log_until_write, read_lines, start_archiver, wait_for_version
 from local_cluster import wait_until
 from restore_support import SHORT_LOG, BackgroundCommand, Workload, start_slow_restore, trim_log
 from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, write_rows
@@ -65,12 +65,6 @@ def block_manifest_reads(archive):
 def require_running(process, duration):
     with pytest.raises(subprocess.TimeoutExpired):
         process.wait(duration)
-
-
-def publish_uncopied_import(source, archive, prefix, path):
-    """Returns once the archive's log holds the import. The command would wait for the copy of its rows."""
-    with BackgroundCommand(source, "import", "--prefix", prefix, path):
-        wait_until(lambda: read_lines("history", archive, "--prefix", prefix), "the publication", timeout=300)
 
 
 def wait_for_follower_report(standby):
@@ -191,48 +185,65 @@ def test_promotion_waits_for_commits_that_were_archived_during_import(start_clus
     assert read_rows(standby) == read_rows(source)
 
 
+def archive_uncopied_import(source, archive, tmp_path, has_trade=False):
+    """Leaves a stopped archive whose log continues after an import of p/ that it lacks.
+
+    Returns the rows outside p/ from before the first write to p/.
+    """
+    rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
+    result = require_success(source, "import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", rows))
+    assert not result["is_archived"]
+    require_success(source, "set", "later", "value")
+    other_rows = [row for row in read_rows(source) if not row[0].startswith(b"p/")]
+    with tillerkv.connect(source.addresses) as db:
+        if has_trade:
+            db.run(lambda transaction: [transaction.clear(b"p/00"), transaction.set(b"buyer", b"item")])
+        db.run(lambda transaction: [transaction.set(b"p/written", b"inside"), transaction.set(b"q", b"outside")])
+    archive_log_until_write(source, archive, "q")
+    return other_rows
+
+
 def test_promotion_needs_force_while_later_commits_wait_for_copy_of_import(start_cluster, tmp_path):
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
-    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
-    with start_archiver(source, archive, "--max-mib-per-second", 1) as archiver:
-        with start_follower(source, standby, archive):
-            publish_uncopied_import(source, archive, "p/", path)
-            require_success(source, "set", "later", "value")
-            wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
-            archiver.kill()
-            assert "add --force" in require_failure(standby, "promote", "--timeout", 5)
+    with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
+        archiver.kill()
+        archive_uncopied_import(source, archive, tmp_path)
+        assert "add --force" in require_failure(standby, "promote", "--timeout", 5)
 
 
 def test_forced_promotion_keeps_commits_after_uncopied_import(start_cluster, tmp_path):
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
-    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
-    with start_archiver(source, archive, "--max-mib-per-second", 1) as archiver:
-        with start_follower(source, standby, archive):
-            publish_uncopied_import(source, archive, "p/", path)
-            require_success(source, "set", "later", "value")
-            wait_until(lambda: read_lines("history", archive, "--prefix", "later"), "the archiving of the commit")
-            archiver.kill()
-            wait_for_follower_report(standby)
-            require_success(standby, "promote", "--force")
+    with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
+        archiver.kill()
+        archive_uncopied_import(source, archive, tmp_path)
+        wait_for_follower_report(standby)
+        require_success(standby, "promote", "--force")
     assert dict(read_rows(standby, b"later"))[b"later"] == b"value"
 
 
-def archive_uncopied_import(source, archive, tmp_path, has_trade=False):
-    """Leaves a stopped archive whose log continues after an import of p/ that it lacks."""
+@pytest.mark.parametrize("command", ["import", "restore"])
+def test_promotion_keeps_trade_directly_after_publication(start_cluster, tmp_path, command):
+    source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
     rows = [(b"p/%02d" % index, os.urandom(250_000).hex().encode()) for index in range(12)]
-    with start_archiver(source, archive) as archiver:
-        # The limit lets the writer store the log, and no file of the imported rows.
-        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (2_000_000, 2_000_000))
-        with BackgroundCommand(source, "import", "--prefix", "p/", write_file(tmp_path / "rows.jsonl", rows)):
-            wait_until(lambda: read_rows(source, b"p/"), "the publication", timeout=300)
-        with tillerkv.connect(source.addresses) as db:
-            if has_trade:
-                db.run(lambda transaction: [transaction.clear(b"p/00"), transaction.set(b"buyer", b"item")])
-            write_rows(db, [(b"p/written", b"inside"), (b"q", b"outside")])
-        wait_until(lambda: read_lines("history", archive, "--prefix", "q"), "the archiving of the commit")
+    arguments = [write_file(tmp_path / "rows.jsonl", rows)]
+    with tillerkv.connect(source.addresses) as db:
+        if command == "restore":
+            write_rows(db, rows)
+            require_success(source, "backup", tmp_path / "backup")
+            db.run(lambda transaction: transaction.clear_range(b"p/", b"p0"))
+            arguments = [tmp_path / "backup", "--yes"]
+        with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
+            with BackgroundCommand(source, command, "--prefix", "p/", *arguments):
+                wait_until(lambda: db.snapshot().get(b"p/00"), "the publication", timeout=300)
+                # From now on the writer can store the log, and no file of the published rows.
+                resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
+            db.run(lambda transaction: [transaction.clear(b"p/00"), transaction.set(b"buyer", b"item")])
+            wait_for_version(archive, require_success(source, "set", "last", "value")["version"])
+            archiver.kill()
+            assert require_success(standby, "promote", "--timeout", 240)["lost_ranges"] == []
+    assert read_rows(standby) == read_rows(source)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the follower discards the writes to the import's range")
 def test_forced_promotion_keeps_no_half_of_trade_with_uncopied_import(start_cluster, tmp_path):
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
     with start_archiver(source, archive), start_follower(source, standby, archive):
@@ -243,9 +254,19 @@ def test_forced_promotion_keeps_no_half_of_trade_with_uncopied_import(start_clus
         require_success(standby, "promote", "--force", "--timeout", 240)
     require_success(standby, "import", "--prefix", "p/", "--job", "repetition", tmp_path / "rows.jsonl")
     owner_keys = dict(read_rows(standby)).keys() & {b"p/00", b"buyer"}
-    assert owner_keys
-    if len(owner_keys) > 1:
-        raise ValueError("both the seller and the buyer have the item")
+    assert owner_keys == {b"p/00"}
+
+
+def test_forced_restore_keeps_no_half_of_trade_with_uncopied_import(start_cluster, tmp_path):
+    source, restored, archive = start_cluster(), start_cluster(), tmp_path / "archive"
+    with start_archiver(source, archive):
+        pass
+    other_rows = archive_uncopied_import(source, archive, tmp_path, has_trade=True)
+    (commit,) = read_lines("history", archive, "--prefix", "buyer")
+    assert "only a part" in require_failure(restored, "restore", archive, "--force", "--version", commit["version"])
+    result = require_success(restored, "restore", archive, "--force")
+    assert result["backup_version"] < commit["version"] and result["lost_ranges"] == [{"begin": "p/", "end": "p0"}]
+    assert read_rows(restored) == other_rows
 
 
 def promote_after_uncopied_prefix_restore(source, standby, tmp_path, has_trade=False, has_row_files=True):
@@ -258,19 +279,15 @@ def promote_after_uncopied_prefix_restore(source, standby, tmp_path, has_trade=F
     require_success(source, "set", "p/mistake", "value")
     held_rows = read_rows(source, b"p/")
     with start_archiver(source, archive) as archiver, start_follower(source, standby, archive):
-        resource.prlimit(archiver.pid, resource.RLIMIT_FSIZE, (2_000_000, 2_000_000))
-        with BackgroundCommand(source, "restore", tmp_path / "backup", "--prefix", "p/", "--yes"):
-            wait_until(lambda: read_rows(source, b"p/") == rows, "the publication", timeout=300)
+        archiver.kill()
+        assert not require_success(source, "restore", tmp_path / "backup", "--prefix", "p/", "--yes")["is_archived"]
         require_success(source, "set", "later", "value")
         later_rows = read_rows(source)
         if has_trade:
             with tillerkv.connect(source.addresses) as db:
                 db.run(lambda transaction: [transaction.clear(b"p/00"), transaction.set(b"buyer", b"item")])
             require_success(source, "set", "last", "value")
-        last_key = "last" if has_trade else "later"
-        wait_until(lambda: read_lines("history", archive, "--prefix", last_key), "the archiving of the commit")
-        archiver.kill()
-        archiver.wait()
+        archive_log_until_write(source, archive, "last" if has_trade else "later")
         wait_for_follower_report(standby)
         if not has_row_files:
             for path in archive.glob("*.rows"):
@@ -304,13 +321,6 @@ def test_forced_promotion_keeps_no_half_of_trade_with_uncopied_prefix(start_clus
     _, later_rows = promote_after_uncopied_prefix_restore(start_cluster(), standby, tmp_path, has_trade=True)
     require_success(standby, "restore", tmp_path / "backup", "--prefix", "p/", "--yes", "--force")
     assert read_rows(standby) == later_rows
-
-
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="the follower stops before a write to that prefix")
-def test_forced_promotion_keeps_commits_after_write_to_uncopied_prefix(start_cluster, tmp_path):
-    standby = start_cluster()
-    promote_after_uncopied_prefix_restore(start_cluster(), standby, tmp_path, has_trade=True)
-    assert dict(read_rows(standby))[b"last"] == b"value"
 
 
 def test_forced_promotion_never_empties_copied_prefix_restore(start_cluster, tmp_path):
@@ -364,8 +374,7 @@ def test_range_of_crossed_import_is_reported_as_lost_or_loaded_later(start_clust
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
     with start_archiver(source, archive), start_follower(source, standby, archive):
         pass
-    archive_uncopied_import(source, archive, tmp_path)
-    expected_rows = [row for row in read_rows(source) if not row[0].startswith(b"p/")]
+    expected_rows = archive_uncopied_import(source, archive, tmp_path)
     with BackgroundCommand(standby, "restore", archive, "--follow") as follower:
         wait_for_follower_report(standby)
         if is_promoted:
@@ -539,10 +548,7 @@ def test_restore_does_not_complete_older_version_of_another_command(start_cluste
     interrupt_first_load(source, target, archive, *arguments)
     if not arguments:
         require_success(target, "restore", archive, "--abort")
-    assert "--follow" in require_failure(target, "restore", archive)
-    with BackgroundCommand(target, "restore", archive, "--follow"):
-        wait_until(lambda: target.get_status().get("is_standby_cluster"), "the first load", timeout=300)
-        require_success(target, "promote")
+    require_success(target, "restore", archive)
     assert read_rows(target) == read_rows(source)
 
 
@@ -552,12 +558,10 @@ def test_restore_does_not_complete_its_older_version_after_a_follower(start_clus
     require_success(target, "restore", archive, "--abort")
     with start_slow_restore(target, archive, "--follow"):
         pass
-    assert "--follow" in require_failure(target, "restore", archive)
+    require_success(target, "restore", archive)
+    assert read_rows(target) == read_rows(source)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ChildProcessError, reason="a cluster keeps the version that it has begun to load"
-)
 def test_first_load_restarts_after_its_version_has_become_unrestorable(start_cluster, tmp_path):
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
     interrupt_first_load(source, standby, archive, "--follow")
@@ -565,5 +569,7 @@ def test_first_load_restarts_after_its_version_has_become_unrestorable(start_clu
         path.unlink()
     with start_archiver(source, archive), BackgroundCommand(standby, "restore", archive, "--follow") as follower:
         wait_until(lambda: follower.process.poll() or standby.get_status().get("is_standby_cluster"), "a load", 300)
-        if follower.process.poll():
-            raise ChildProcessError("the follower has exited")
+        assert follower.process.poll() is None
+        wait_until_replayed(source, standby)
+        require_success(standby, "promote")
+    assert read_rows(standby) == read_rows(source)

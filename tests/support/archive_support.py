@@ -65,6 +65,27 @@ def start_archiver(cluster, target, *arguments):
             process.kill()
 
 
+@contextlib.contextmanager
+def start_log_only_archiver(cluster, target, max_file_bytes=2_000_000):
+    """Yields a writer that can store the log, and no larger file of rows. Kills it afterwards."""
+    command = [
+        "prlimit",
+        f"--fsize={max_file_bytes}:unlimited",
+        *cluster.build_command("backup", target, "--continuous"),
+    ]
+    with subprocess.Popen(command) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def archive_log_until_write(cluster, target, key, max_file_bytes=2_000_000):
+    """Runs such a writer until the archive's log has a commit that wrote `key`."""
+    with start_log_only_archiver(cluster, target, max_file_bytes):
+        wait_until(lambda: read_lines("history", target, "--prefix", key), "the archiving of the commit", timeout=300)
+
+
 class ModelWriter:
     """Commits random mutations, and records the expected rows of each version."""
 

@@ -30,8 +30,11 @@ void LogFileBuilder::add_mutation(const LogBatch& batch, const LoggedMutation& l
   if (is_range && operand <= key) return;
   mutations_.push_back(
       store_entry(key, is_range ? operand : "", [&](std::string& output) { logged.append_value(output); }));
-  if (!batch.is_import || !is_range) return;
-  proto::ArchiveGap& gap = result_.imports.emplace_back();
+  if (batch.publication == nullptr || !is_range) return;
+  const proto::ImportJob& job = *batch.publication;
+  result_.imports.push_back({.job_id = job.id(), .totals = sum_part_totals(job), .time_ms = batch.commit_time_ms});
+  proto::ArchiveGap& gap = result_.imports.back().gap;
+  gap.set_is_exact_refill(get_job_kind(job) == proto::ImportJob::EXACT_REFILL);
   gap.set_is_import(true);
   gap.set_first_version(batch.last_version);
   gap.set_copy_version(batch.last_version);
@@ -47,9 +50,14 @@ Result<void> LogFileBuilder::add_batch(const LogBatch& batch) {
   const auto start_commit = [&](const CommitEntry& entry) {
     if (first_version == 0) first_version = entry.version;
     position = {entry.version, 0};
-    const LoggedCommit commit{
-        entry.version,   first_version,    batch.commit_time_ms, batch.is_import, entry.version == batch.last_version,
-        entry.client_id, entry.annotation, entry.writes.keys};
+    const LoggedCommit commit{entry.version,
+                              first_version,
+                              batch.commit_time_ms,
+                              batch.publication != nullptr,
+                              entry.version == batch.last_version,
+                              entry.client_id,
+                              entry.annotation,
+                              entry.writes.keys};
     commits_.push_back(store_entry(make_section_key(kCommitSectionPrefix, entry.version), "",
                                    [&](std::string& output) { commit.append_value(output); }));
   };

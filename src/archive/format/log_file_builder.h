@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/format/log_file.h"
+#include "protocol/import_jobs.h"
 #include "protocol/log_record.h"
 
 namespace tillerkv {
@@ -10,18 +11,26 @@ struct LogBatch {
   Version last_version = 0;
   std::uint64_t commit_time_ms = 0;
   std::string_view entries;  // For decode_entries.
-  bool is_import = false;    // Its only mutation clears the imported range.
+  // The job that it publishes, or null. Its only mutation then clears the imported range.
+  const proto::ImportJob* publication = nullptr;
 };
 
 inline LogBatch convert_log_record(const LogRecord& record) {
   const RecordHeader& header = record.get_header();
-  return {header.last_version, header.commit_time_ms, record.get_entries(), record.find_publication() != nullptr};
+  return {header.last_version, header.commit_time_ms, record.get_entries(), record.find_publication()};
 }
+
+struct LoggedImport {
+  proto::ArchiveGap gap;  // Unless the archive has the job's staged rows.
+  std::uint64_t job_id = 0;
+  RowTotals totals;
+  std::uint64_t time_ms = 0;
+};
 
 struct EncodedLogFile {
   proto::BackupFile file;  // Without an epoch and a number.
   std::string content;
-  std::vector<proto::ArchiveGap> imports;
+  std::vector<LoggedImport> imports;
 };
 
 // Collects consecutive batches in memory.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "archive/format/row_file.h"
+#include "common/test_hooks.h"
 
 namespace tillerkv {
 namespace {
@@ -129,8 +130,12 @@ Result<void> ArchiveWriter::remove_orphaned_files() {
   RETURN_IF_ERROR(names);
   RETURN_IF_ERROR(check_target());
   std::set<std::string> listed_names;
-  for (const BackupFilePtr& file : inspect_manifest(&ArchiveManifest::list_files))
-    listed_names.insert(get_file_name(*file));
+  inspect_manifest([&](const ArchiveManifest& manifest) {
+    for (const BackupFilePtr& file : manifest.list_files()) listed_names.insert(get_file_name(*file));
+    for (const std::uint64_t job_id : manifest.list_staged_job_ids()) {
+      for (const BackupFilePtr& file : manifest.list_staged_files(job_id)) listed_names.insert(get_file_name(*file));
+    }
+  });
   const std::regex pattern(R"((\d{6,18})-\d{8,}\.(log|rows)(\.\w+\.tmp)?)");
   for (const std::string& name : *names) {
     std::smatch match;
@@ -192,6 +197,26 @@ Result<void> ArchiveWriter::commit_update() {
   return commit_result_;
 }
 
+// One manifest adds both the publication and its rows, so no version lacks them.
+void ArchiveWriter::add_import(const LoggedImport& import) {
+  const ArchiveManifest& manifest = store_.get_manifest();
+  const KeyRange range{import.gap.range().begin(), import.gap.range().end()};
+  if (!manifest.has_staged_rows(import.job_id, range, import.totals)) {
+    count_probe("archive_import_gap");
+    *update_.mutable_state()->add_gaps() = import.gap;
+    return;
+  }
+  count_probe("archive_import_staged");
+  for (const BackupFilePtr& staged : manifest.list_staged_files(import.job_id)) {
+    *update_.add_removed_files() = *staged;
+    proto::BackupFile& file = *update_.add_files() = *staged;
+    file.clear_job_id();
+    file.clear_row_checksum();
+    file.set_version(import.gap.copy_version());
+    file.set_time_ms(import.time_ms);
+  }
+}
+
 Result<void> ArchiveWriter::append_log(LogFileBuilder log, Version last_version, const proto::ArchiveState& times) {
   EncodedLogFile encoded;
   if (log.get_byte_count() > 0) {
@@ -202,7 +227,7 @@ Result<void> ArchiveWriter::append_log(LogFileBuilder log, Version last_version,
   proto::ArchiveState& state = *update_.mutable_state();
   encoded.file.set_after_version(state.last_version());
   if (!encoded.content.empty()) *update_.add_log_files() = encoded.file;
-  state.mutable_gaps()->Add(encoded.imports.begin(), encoded.imports.end());
+  for (const LoggedImport& import : encoded.imports) add_import(import);
   state.set_last_version(last_version);
   state.set_last_time_ms(times.last_time_ms());
   state.set_expiry_time_ms(times.expiry_time_ms());
@@ -232,6 +257,33 @@ Result<void> ArchiveWriter::publish_row_files(Version unreadable_version) {
   if (!update_.files().empty()) RETURN_IF_ERROR(commit_update());
   close_covered_gaps(store_.get_manifest(), unreadable_version, *update_.mutable_state());
   return commit_update();
+}
+
+Result<void> ArchiveWriter::add_staged_file(std::uint64_t job_id, const KeyRange& range, std::string_view rows) {
+  proto::BackupFile file;
+  file.set_begin(range.begin);
+  file.set_end(range.end);
+  file.set_job_id(job_id);
+  file.set_row_checksum(compute_totals(rows).checksum);
+  RETURN_IF_ERROR(write_file(file, encode_row_file(rows, file)));
+  const std::lock_guard lock(mutex_);
+  *update_.add_staged_files() = std::move(file);
+  return {};
+}
+
+Result<void> ArchiveWriter::publish_staged_files() {
+  const std::lock_guard lock(mutex_);
+  return update_.staged_files().empty() ? commit_result_ : commit_update();
+}
+
+Result<void> ArchiveWriter::remove_staged_files(std::uint64_t job_id) {
+  std::unique_lock lock(mutex_);
+  const std::vector<BackupFilePtr> files = store_.get_manifest().list_staged_files(job_id);
+  for (const BackupFilePtr& file : files) *update_.add_removed_files() = *file;
+  RETURN_IF_ERROR(commit_update());
+  lock.unlock();
+  for (const BackupFilePtr& file : files) RETURN_IF_ERROR(target_.remove_object(get_file_name(*file)));
+  return {};
 }
 
 Result<bool> ArchiveWriter::commit_removal(std::span<const BackupFilePtr> files, std::unique_lock<std::mutex>& lock) {

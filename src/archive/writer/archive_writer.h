@@ -47,6 +47,13 @@ class ArchiveWriter {
   // Lists the added row files, and ends the gaps that they cover; see close_covered_gaps.
   Result<void> publish_row_files(Version unreadable_version = 0);
 
+  // Writes the packed `rows`, which the sealed files of the job have in `range`. The next manifest lists the file, and
+  // append_log gives it the version of the job's publication. It may run concurrently with itself.
+  Result<void> add_staged_file(std::uint64_t job_id, const KeyRange& range, std::string_view rows);
+  // Lists the added staged files.
+  Result<void> publish_staged_files();
+  Result<void> remove_staged_files(std::uint64_t job_id);
+
   // Both return whether they have removed files. A merge that fails at a damaged file records its gap.
   Result<bool> merge_log();
   Result<bool> expire_files(std::uint64_t now_ms);
@@ -74,7 +81,8 @@ class ArchiveWriter {
   // Fails unless the target still holds this archive, as a mount can change that.
   Result<void> check_target() const;
   Result<void> write_file(proto::BackupFile& file, std::string_view content);
-  // Both require the lock, which the second releases.
+  // These require the lock, which the last releases.
+  void add_import(const LoggedImport& import);
   Result<void> commit_update();
   Result<bool> commit_removal(std::span<const BackupFilePtr> files, std::unique_lock<std::mutex>& lock);
 

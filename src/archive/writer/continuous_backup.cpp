@@ -44,9 +44,11 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, T
       writer_(writer),
       policy_(writer.get_policy()),
       archive_id_(writer.inspect_manifest(&ArchiveManifest::get_header).backup_id()),
+      writer_id_(writer.inspect_manifest(&ArchiveManifest::get_state).writer_id()),
       options_(std::move(options)),
       client_(source_.databases.front(), options_.request_timeout),
-      receiver_(source_.databases.front(), options_, writer) {
+      receiver_(source_.databases.front(), options_, writer),
+      staged_row_copier_(source_.databases.back(), options_, writer) {
   start_task("read the log", kFullBufferDelay, [this] { return receiver_.receive_page(); });
   start_task("confirm the cluster's version", kPollInterval, [this]() -> Result<bool> {
     RETURN_IF_ERROR(receiver_.sample_version());
@@ -54,6 +56,10 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, T
   });
   start_task("write the log", kFlushInterval, [this] { return flush_log(); });
   start_task("report to the leader", kReportInterval, [this] { return report_to_leader(); });
+  start_task("copy the staged rows of an import", kPollInterval, [this]() -> Result<bool> {
+    RETURN_IF_ERROR(staged_row_copier_.run_step());
+    return false;
+  });
   start_task("copy missing rows", kPollInterval, [this] {
     Result<bool> result = copy_gap_rows();
     set_copy_error(result ? "" : result.error().message);
@@ -65,6 +71,7 @@ ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, T
 
 ContinuousBackup::~ContinuousBackup() {
   stop_tasks({.code = ErrorCode::closed});
+  staged_row_copier_.close_copier();
   for (const Database& database : source_.databases) database.close();
 }
 
@@ -136,13 +143,17 @@ Result<bool> ContinuousBackup::report_to_leader() {
   RETURN_IF_ERROR(history);
   proto::ArchiveReport report;
   report.set_archive_id(archive_id_);
+  report.set_writer_id(writer_id_);
   report.set_cluster_version(history->version);
+  staged_row_copier_.describe_copies(report);
   std::unique_lock lock(mutex_);
   report.set_max_version(progress_ ? progress_->max_version : 0);
   report.set_copy_error(copy_error_);
   report.set_is_pinning(is_pinning_);
   lock.unlock();
-  RETURN_IF_ERROR(send_archive_report(client_, report));
+  const Result<proto::ImportReply> reply = send_archive_report(client_, report);
+  RETURN_IF_ERROR(reply);
+  staged_row_copier_.set_awaited_jobs(*reply);
   lock.lock();
   reported_version_ = report.max_version();
   return false;

@@ -2,6 +2,7 @@
 
 #include "archive/writer/log_receiver.h"
 #include "archive/writer/row_copier.h"
+#include "archive/writer/staged_row_copier.h"
 #include "archive/writer/version_pin.h"
 #include "runtime/blocking.h"
 
@@ -17,9 +18,9 @@ struct ArchiveProgress {
   Version reported_version = 0;       // The max_version of the last report that the leader has acknowledged.
 };
 
-// Runs the tasks of an opened archive on threads of its own: they follow the log, copy the rows of gaps and stale
-// files, merge and expire. Each reports its errors as progress and repeats, except that a failed write of the log stops
-// all. Destruction closes the databases of `source`, which interrupts their requests.
+// Runs the tasks of an opened archive on threads of its own: they follow the log, copy the rows of imports, gaps
+// and stale files, merge and expire. Each reports its errors as progress and repeats, except that a failed write of the
+// log stops all. Destruction closes the databases of `source`, which interrupts their requests.
 class ContinuousBackup {
  public:
   ContinuousBackup(BackupSource source, ArchiveWriter& writer, TransferOptions options);
@@ -48,9 +49,11 @@ class ContinuousBackup {
   ArchiveWriter& writer_;
   ArchivePolicy policy_;
   std::uint64_t archive_id_;
+  std::uint64_t writer_id_;
   TransferOptions options_;
   client::RawClient client_;
   LogReceiver receiver_;
+  StagedRowCopier staged_row_copier_;
   std::unique_ptr<VersionPin> import_pin_;
   std::atomic<bool> is_pinning_ = false;
   std::atomic<std::int64_t> reports_since_flush_ = 0;

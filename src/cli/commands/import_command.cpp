@@ -24,7 +24,7 @@ Result<ExitCode> run_import(const ImportArguments& arguments, bool is_json) {
   ImportPlan plan = arguments.plan;
   plan.range = get_prefix_range(arguments.prefix);
   if (arguments.is_abort) return run_abort(arguments.transfer.client, plan.job_name, plan.range, is_json);
-  if (plan.job_name.empty()) plan.job_name = derive_job_name("import", plan.range);
+  if (plan.job_name.empty()) plan.job_name = derive_job_name(plan.kind, plan.range);
   if (arguments.paths.empty()) return make_error(ErrorCode::invalid_argument, "name at least one file to import");
 
   const TransferOptions options = get_transfer_options(arguments.transfer);
@@ -35,17 +35,20 @@ Result<ExitCode> run_import(const ImportArguments& arguments, bool is_json) {
   Result<ImportResult> result = import_part(*database, plan, *source, options);
   RETURN_IF_ERROR(result);
   const bool is_published = result->version != 0;
-  if (is_published) RETURN_IF_ERROR(wait_for_archives(*database, plan.range, result->version, options));
-  print_result(is_json,
-               {{"job", plan.job_name},
-                {"rows", result->row_count},
-                {"bytes", source->expected_bytes},
-                {"is_published", is_published},
-                {"version", is_published ? Json(result->version) : Json()},
-                {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time)}},
-               is_published ? fmt::format("imported {} rows at version {}", result->row_count, result->version)
-                            : fmt::format("staged {} rows; they appear when the last of the {} parts ends",
-                                          result->row_count, plan.part_count));
+  const Result<ArchiveCoverage> coverage =
+      is_published ? wait_for_archives(*database, plan.range, result->version, options) : ArchiveCoverage();
+  RETURN_IF_ERROR(coverage);
+  Json json{{"job", plan.job_name},
+            {"rows", result->row_count},
+            {"bytes", source->expected_bytes},
+            {"is_published", is_published},
+            {"version", is_published ? Json(result->version) : Json()},
+            {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time)}};
+  std::string text = is_published ? fmt::format("imported {} rows at version {}", result->row_count, result->version)
+                                  : fmt::format("staged {} rows; they appear when the last of the {} parts ends",
+                                                result->row_count, plan.part_count);
+  if (is_published) describe_coverage(*coverage, json, text);
+  print_result(is_json, json, text);
   return ExitCode::success;
 }
 

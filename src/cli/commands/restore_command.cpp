@@ -92,6 +92,11 @@ class RestoreCommand {
     const Result<RestoreResult> result = restore_cluster(
         database, archive_, {.version = version_, .part = arguments_.part, .lost_user_ranges = lost_ranges}, options_);
     RETURN_IF_ERROR(result);
+    if (const Version newest = find_newest_version(archive_.get_summary(), /*allows_partial=*/true).value_or(0);
+        arguments_.is_forced && !version_ && result->backup_version < newest) {
+      print_diagnostic(fmt::format("the restored cluster lacks the archived commits after version {} through {}",
+                                   result->backup_version, newest));
+    }
     print_cluster_result(*result);
     return {};
   }
@@ -111,13 +116,15 @@ class RestoreCommand {
         restore_prefix(database, fetch_topology_, *plan, archive_, arguments_.is_forced, options_);
     print_crossing_commits(plan->crossing_commits, printed_count);
     RETURN_IF_ERROR(result);
-    RETURN_IF_ERROR(wait_for_archives(database, plan->range, result->version, options_));
+    const Result<ArchiveCoverage> coverage = wait_for_archives(database, plan->range, result->version, options_);
+    RETURN_IF_ERROR(coverage);
     Json json = describe_result(*result);
     json.update(describe_changes(*plan));
-    print_result(is_json_, json,
-                 fmt::format("{}, in {} transaction(s): {} overwritten, {} deleted, {} created", format_result(*result),
-                             plan->has_changes() ? 1 : 0, plan->overwritten.key_count, plan->deleted.key_count,
-                             plan->created.key_count));
+    std::string text = fmt::format("{}, in {} transaction(s): {} overwritten, {} deleted, {} created",
+                                   format_result(*result), plan->has_changes() ? 1 : 0, plan->overwritten.key_count,
+                                   plan->deleted.key_count, plan->created.key_count);
+    describe_coverage(*coverage, json, text);
+    print_result(is_json_, json, text);
     return {};
   }
 
@@ -130,7 +137,8 @@ class RestoreCommand {
                                         ? client::RawClient(database, options_.request_timeout).confirm_version().wait()
                                         : ranges->back().result.version;
     RETURN_IF_ERROR(version);
-    RETURN_IF_ERROR(wait_for_archives(database, get_whole_key_space(), *version, options_));
+    const Result<ArchiveCoverage> coverage = wait_for_archives(database, get_whole_key_space(), *version, options_);
+    RETURN_IF_ERROR(coverage);
     Json json = Json::array();
     std::string text = fmt::format("restored {} lost range(s)", ranges->size());
     for (const auto& [range, result, missing_versions] : *ranges) {
@@ -146,7 +154,9 @@ class RestoreCommand {
       text += fmt::format("\n{}: {} rows at version {}", quote_range(range), result.totals.row_count, result.version);
       if (!missing_versions.empty()) text += ", without the writes of " + describe_versions(missing_versions);
     }
-    print_result(is_json_, {{"ranges", json}}, text);
+    Json result{{"ranges", json}};
+    describe_coverage(*coverage, result, text);
+    print_result(is_json_, result, text);
     return {};
   }
 
@@ -189,12 +199,14 @@ class RestoreCommand {
 Result<ExitCode> run_follower(const RestoreArguments& arguments, bool is_json) {
   const Result<Database> database = connect_client(arguments.transfer.client);
   RETURN_IF_ERROR(database);
+  const Result<std::shared_ptr<Target>> target = open_target(arguments.location);
+  RETURN_IF_ERROR(target);
   const auto report_load = [&, start_time = std::chrono::steady_clock::now()](const ArchiveReader& archive,
                                                                               const RestoreResult& result) {
     RestoreCommand(arguments, archive, std::nullopt, is_json, start_time).print_cluster_result(result);
   };
-  const Result<std::optional<proto::StandbyCursor>> cursor = follow_archive(
-      *database, {arguments.location, arguments.part, report_load}, get_transfer_options(arguments.transfer));
+  const Result<std::optional<proto::StandbyCursor>> cursor =
+      follow_archive(*database, {*target, arguments.part, report_load}, get_transfer_options(arguments.transfer));
   RETURN_IF_ERROR(cursor);
   if (*cursor) {
     print_result(is_json, {{"backup_version", (*cursor)->version()}, {"is_promoted", true}},
@@ -212,7 +224,7 @@ Result<ExitCode> abort_restore(const RestoreArguments& arguments, bool is_json) 
     return run_abort(arguments.transfer.client, *job_name, {}, is_json);
   }
   const KeyRange range = arguments.prefix.empty() ? get_whole_key_space() : arguments.get_range();
-  return run_abort(arguments.transfer.client, derive_job_name("restore", range), range, is_json);
+  return run_abort(arguments.transfer.client, derive_job_name(proto::ImportJob::PREFIX_RESTORE, range), range, is_json);
 }
 
 Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {

@@ -78,4 +78,13 @@ Json describe_transfer(const ArchiveReader& archive, Version backup_version, con
           {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time)}};
 }
 
+void describe_coverage(const ArchiveCoverage& coverage, Json& json, std::string& text) {
+  json["is_archived"] = coverage.is_archived;
+  json["archives"] = Json::array();
+  for (const std::uint64_t id : coverage.archive_ids) json["archives"].push_back(fmt::format("{:016x}", id));
+  if (coverage.is_archived) return;
+  text += coverage.archive_ids.empty() ? "\nthe rows are not archived, because no writer is archiving this cluster"
+                                       : "\nthe rows are not in every archive, because a writer has stopped";
+}
+
 }  // namespace tillerkv::cli

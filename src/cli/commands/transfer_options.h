@@ -4,7 +4,7 @@
 #include "archive/archive_reader.h"
 #include "cli/support/client_options.h"
 #include "common/keys.h"
-#include "import/transfer.h"
+#include "import/archive_wait.h"
 
 namespace tillerkv::cli {
 
@@ -22,5 +22,8 @@ Result<ExitCode> run_abort(const ClientArguments& client, const std::string& job
 // Also warns of the lost ones among `partitions`, which are by default those that `backup_version` has now.
 Json describe_transfer(const ArchiveReader& archive, Version backup_version, const TransferTotals& totals,
                        Instant start_time, std::optional<std::vector<ArchivePartition>> partitions = {});
+
+// Adds `is_archived` and `archives` to the result of a command that has published rows, and a warning to its text.
+void describe_coverage(const ArchiveCoverage& coverage, Json& json, std::string& text);
 
 }  // namespace tillerkv::cli

@@ -39,7 +39,8 @@ Result<void> ArchiveReplay::check_import_step(const proto::AdminRequest& request
 
 void ArchiveReplay::handle_import_job(const proto::ImportJob& job, const RestoreState& state) {
   if (!state.is_standby || !is_job_active(job) || job.parts().empty()) return;
-  resolver_.advance_version(std::min(job.parts(0).fingerprint(), kMaxBackupVersion) + state.skipped_count);
+  resolver_.advance_version(std::min(get_source_version(job, state.backup_id), kMaxBackupVersion) +
+                            state.skipped_count);
 }
 
 }  // namespace tillerkv

@@ -72,7 +72,9 @@ Result<void> execute_restore_step(const RequestView& request, const RestoreState
   }
   const bool is_begin = restore.step() == Restore::BEGIN;
   if (is_begin && restore.backup_version() == 0 && state.backup_id == restore.backup_id()) return {};
-  if (state.backup_version != 0 && !is_same_backup) {
+  const bool replaces_version =
+      is_begin && state.backup_id == restore.backup_id() && state.backup_version == restore.replaced_version();
+  if (state.backup_version != 0 && !is_same_backup && !replaces_version) {
     return make_error(ErrorCode::invalid_argument,
                       "the cluster is not empty: it holds a part of backup {:016x} at version {}, not of backup "
                       "{:016x} at version {}",

@@ -35,6 +35,17 @@ ShardSealer::ShardSealer(EventLoop& loop, ShardState& state, const Identity& ide
 
 Result<proto::StagingReply> ShardSealer::handle_request(const Request& request, const ShardViewPtr& view) {
   proto::StagingReply reply;
+  if (request.kind() == Request::READ) {
+    // The sender's role has been checked for this job alone.
+    if (StagedName::parse_name(request.file_name()).value_or(StagedName()).job_id != request.job_id()) {
+      return make_error(ErrorCode::invalid_argument, "{} is no staged file of import job {}",
+                        quote_key(request.file_name()), request.job_id());
+    }
+    Result<std::string> rows = read_file(request.file_name());
+    RETURN_IF_ERROR(rows);
+    reply.set_rows(std::move(*rows));
+    return reply;
+  }
   const ShardId shard_id{request.job_id(), request.shard().begin()};
   const bool starts_work = request.kind() == Request::SEAL || !request.relay_servers().empty();
   if (const auto work = work_.find(shard_id); work != work_.end() && starts_work) {
@@ -55,7 +66,10 @@ Result<proto::StagingReply> ShardSealer::handle_request(const Request& request, 
   }
   const RowTotals totals = decode_totals(request.totals());
   const ShardFiles::Group* sealed = files.find_sealed_group(totals);
-  if (!sealed) {
+  if (request.kind() == Request::LIST) {
+    if (!sealed) return make_error(ErrorCode::unavailable, "it lacks sealed files with {} rows", totals.row_count);
+    for (const StagedFile& file : sealed->files) reply.add_file_names(file.name);
+  } else if (!sealed) {
     if (files.received.totals != totals) {
       return make_error(ErrorCode::unavailable, "it holds {} of {} staged rows", files.received.totals.row_count,
                         totals.row_count);

@@ -31,7 +31,7 @@ class ShardSealer {
 
   ShardSealer(EventLoop& loop, ShardState& state, const Identity& identity);
 
-  // Answers a COUNT or SEAL request for an active job of `view`.
+  // Answers a COUNT, SEAL, LIST or READ request for an active job of `view`.
   Result<proto::StagingReply> handle_request(const proto::StagingRequest& request, const ShardViewPtr& view);
   // Sends the files that the target lacks, one at a time.
   void copy_files(Copy copy);

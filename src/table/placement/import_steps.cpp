@@ -52,6 +52,11 @@ Result<void> reserve_range(const ClusterView& view, const Request& request, prot
     return make_error(ErrorCode::conflict, "an import job has begun after job {}", request.last_job_id());
   }
   RETURN_IF_ERROR(check_restore_state(next, range));
+  if (const Version version = next.restore().backup_version();
+      request.job().kind() == proto::ImportJob::CLUSTER_RESTORE && request.job().source_version() != version) {
+    return make_error(ErrorCode::invalid_argument, "another command has begun to load version {} instead of {}",
+                      version, request.job().source_version());
+  }
   for (const proto::ImportJob& job : next.imports()) {
     if (!is_job_active(job) || job.end() <= range.begin || range.end <= job.begin()) continue;
     return make_error(ErrorCode::range_reserved,
@@ -75,6 +80,11 @@ Result<void> reserve_range(const ClusterView& view, const Request& request, prot
   job.set_end(range.end);
   job.set_part_count(request.job().part_count());
   job.set_replaces_rows(request.job().replaces_rows());
+  if (get_cluster_version(next) >= kClusterVersion5) {
+    job.set_kind(request.job().kind());
+    job.set_backup_id(request.job().backup_id());
+    job.set_source_version(request.job().source_version());
+  }
   const std::string_view bounds[] = {range.begin, range.end};
   split_shards(bounds, next);
   return assign_refill_servers(view, range, next);
@@ -244,7 +254,7 @@ Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view,
   } else if (request.job_id() != 0 && !is_step_applied(request, *job)) {
     auto& jobs = *next.emplace(*view.topology).mutable_imports();
     RETURN_IF_ERROR(apply_step(view, request, *std::ranges::find(jobs, job->id(), &proto::ImportJob::id), *next));
-  } else if (needs_refill_servers(view, get_job_range(*job))) {
+  } else if (request.step() != Request::PUBLISH && needs_refill_servers(view, get_job_range(*job))) {
     RETURN_IF_ERROR(assign_refill_servers(view, get_job_range(*job), next.emplace(*view.topology)));
   }
   // The limit must not prevent a refill.
@@ -263,6 +273,12 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     proto::KeyRange& lost_range = *reply.add_lost_ranges();
     lost_range.set_begin(range.begin);
     lost_range.set_end(range.end);
+  }
+  for (const proto::ImportJob& other : topology.imports()) {
+    for (const proto::KeyRange& refilled : other.refilled_ranges()) {
+      if (refilled.begin() >= request.job().end() || refilled.end() <= request.job().begin()) continue;
+      reply.set_refill_version(std::max(reply.refill_version(), other.version()));
+    }
   }
   reply.set_records_published_parts(get_cluster_version(topology) >= kClusterVersion4);
   const proto::ImportJob* job = find_requested_job(topology, request);
@@ -300,17 +316,42 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
   return reply;
 }
 
-void apply_restore_state(proto::RestoreState state, proto::Topology& next) {
+Result<void> apply_restore_state(proto::RestoreState state, proto::Topology& next) {
+  const proto::RestoreState& previous = next.restore();
+  const bool changes_version = previous.backup_version() != 0 && state.backup_version() != previous.backup_version();
+  if (changes_version && get_cluster_version(next) < kClusterVersion5) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cluster holds a part of version {}, and needs cluster version 5 to load another; pass "
+                      "--version {}, or create the cluster again",
+                      previous.backup_version(), previous.backup_version());
+  }
+  if (changes_version) count_probe("restore_version_replaced");
+  Version loaded_version = state.backup_version();
+  for (proto::ImportJob& job : *next.mutable_imports()) {
+    if (get_job_kind(job) != proto::ImportJob::CLUSTER_RESTORE) continue;
+    if (changes_version && job.kind() == proto::ImportJob::UNTYPED) {
+      job.set_kind(proto::ImportJob::CLUSTER_RESTORE);
+      job.set_backup_id(previous.backup_id());
+      job.set_source_version(previous.backup_version());
+    }
+    if (job.state() != proto::ImportJob::PUBLISHED) continue;
+    loaded_version = job.kind() == proto::ImportJob::UNTYPED ? state.backup_version() : job.source_version();
+  }
+  if (state.is_complete() && loaded_version != state.backup_version()) {
+    return make_error(ErrorCode::invalid_argument, "another command has loaded version {} instead of {}",
+                      loaded_version, state.backup_version());
+  }
   const bool ends_load =
-      state.is_complete() != next.restore().is_complete() || state.is_standby() != next.restore().is_standby();
+      changes_version || state.is_complete() != previous.is_complete() || state.is_standby() != previous.is_standby();
   *next.mutable_restore() = std::move(state);
-  if (!ends_load) return;
+  if (!ends_load) return {};
   // These jobs are those of other commands or of followers. They can no longer be published, and would block writes.
   auto& jobs = *next.mutable_imports();
   for (auto job = std::ranges::find_if(jobs, is_job_active); job != jobs.end();
        job = std::ranges::find_if(jobs, is_job_active)) {
-    abort_job("another command has completed the restore or promoted the cluster", *job, next);
+    abort_job("another command has completed the restore, chosen another version or promoted the cluster", *job, next);
   }
+  return {};
 }
 
 void drop_shard_totals(proto::Topology& next) {

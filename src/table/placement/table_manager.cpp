@@ -116,7 +116,8 @@ ClusterView TableManager::create_view() const {
 
 Result<void> TableManager::update_archives(const proto::ImportRequest& request) {
   archives_.discount_pause(loop_.get_time());
-  if (request.has_archive_report()) archives_.add_report(request.archive_report(), loop_.get_time());
+  if (request.has_archive_report())
+    archives_.add_report(*log_.get_topology(), request.archive_report(), loop_.get_time());
   const Instant now = loop_.get_time();
   if (log_.can_change_topology()) {
     committed_topology_ = log_.get_topology();
@@ -136,6 +137,10 @@ Result<void> TableManager::execute_import_step(const proto::ImportRequest& reque
   if (log_.can_change_topology() && !is_plan_overdue_) {
     Result<std::optional<proto::Topology>> next = plan_import_step(view, request);
     RETURN_IF_ERROR(next);
+    if (*next && request.step() == proto::ImportRequest::PUBLISH) {
+      archives_.discount_pause(loop_.get_time());
+      RETURN_IF_ERROR(archives_.admit_publication(*view.topology, request, loop_.get_time()));
+    }
     if (*next) {
       RETURN_IF_ERROR(validate_topology(**next));
       LOG_INFO("import job {}: step {}", quote_key(request.job().name()),
@@ -160,8 +165,7 @@ Result<void> TableManager::append_restore_state(proto::RestoreState state) {
   if (state.is_complete() && state.first_version() == 0) state.set_first_version(log_.get_commit_point().version);
   return change_topology([&](proto::Topology& next) {
     if (get_cluster_version(next) < kClusterVersion4) state.clear_skipped_version_bounds();
-    apply_restore_state(std::move(state), next);
-    return Result<void>();
+    return apply_restore_state(std::move(state), next);
   });
 }
 

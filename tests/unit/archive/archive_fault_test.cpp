@@ -38,6 +38,22 @@ class ArchiveFaultTest : public testing::Test, protected ArchiveFixture {
   }
 };
 
+TEST_F(ArchiveFaultTest, WriterStartsAfterErrorAtAnyStep) {
+  for (int failing_step = 1;; ++failing_step) {
+    int step = 0;
+    target = std::make_shared<MemoryTarget>();
+    target->inject_fault = [&]() -> Result<void> {
+      if (++step == failing_step) return make_error(ErrorCode::unavailable, "injected");
+      return {};
+    };
+    const auto open_archive = [&] {
+      return ArchiveWriter(*target, policy).open_archive({.writer_id = 1}, [&] { return get_history(); });
+    };
+    if (open_archive()) break;
+    EXPECT_EQ(describe_result(open_archive()), "ok") << "step " << failing_step;
+  }
+}
+
 TEST_F(ArchiveFaultTest, EachMissingFileBecomesAGapThatANewCopyEnds) {
   ASSERT_TRUE(start_archive());
   archive_writes(3);

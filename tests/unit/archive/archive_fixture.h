@@ -29,6 +29,7 @@ struct ArchiveFixture {
     Version batch_first_version = 0;
     Version batch_last_version = 0;
     std::optional<ModelRows> imported_rows;
+    proto::ImportJob job;  // Of an import.
   };
 
   // Each element holds the packed mutations of a commit.
@@ -50,8 +51,15 @@ struct ArchiveFixture {
     commit_batch({pack_mutation(MutationType::set, key, value)});
   }
 
-  void import_rows(const KeyRange& range, ModelRows rows) {
+  void import_rows(const KeyRange& range, ModelRows rows, std::uint64_t job_id = 0,
+                   proto::ImportJob::Kind kind = proto::ImportJob::FILE_IMPORT) {
     commit_batch({pack_mutation(MutationType::clear_range, range.begin, range.end)});
+    RowTotals totals;
+    for (const auto& [key, value] : rows) totals.add_row(key, value);
+    proto::ImportJob& job = commits[version].job;
+    job.set_id(job_id);
+    job.set_kind(kind);
+    *job.add_parts()->mutable_totals() = encode_totals(totals);
     commits[version].imported_rows = std::move(rows);
   }
 
@@ -92,7 +100,8 @@ struct ArchiveFixture {
     const Version archived_version = writer->inspect_manifest(&ArchiveManifest::get_state).last_version();
     for (auto record = records.upper_bound(archived_version); record != records.end(); ++record) {
       const Commit& commit = commits[record->first];
-      RETURN_IF_ERROR(log.add_batch({record->first, commit.time_ms, record->second, commit.imported_rows.has_value()}));
+      const proto::ImportJob* publication = commit.imported_rows ? &commit.job : nullptr;
+      RETURN_IF_ERROR(log.add_batch({record->first, commit.time_ms, record->second, publication}));
     }
     HistoryGuard& guard = writer->get_history_guard();
     RETURN_IF_ERROR(guard.accept_history(guard.get_point(), get_history()));

@@ -21,7 +21,7 @@ class ArchiveRegistryTest : public testing::Test {
     proto::ArchiveReport report;
     report.set_archive_id(archive_id);
     report.set_max_version(max_version);
-    registry_.add_report(report, now_);
+    registry_.add_report(topology_, report, now_);
   }
 
   // Updates the topology, and returns the max_version of each reported archive.
@@ -73,6 +73,65 @@ TEST_F(ArchiveRegistryTest, EarlierClusterVersionKeepsItsTopology) {
   add_report(1, 100);
   EXPECT_THAT(query_archives(), ElementsAre(Pair(1, 100)));
   EXPECT_THAT(topology_.archive_ids(), IsEmpty());
+}
+
+class PublicationGateTest : public ArchiveRegistryTest {
+ protected:
+  PublicationGateTest() {
+    topology_.set_cluster_version(kClusterVersion5);
+    proto::ImportJob& job = *topology_.add_imports();
+    job.set_id(1);
+    job.set_end("b");
+    request_.set_job_id(1);
+  }
+
+  void add_writer_report(std::uint64_t writer_id, bool has_rows) {
+    proto::ArchiveReport report;
+    report.set_archive_id(7);
+    report.set_writer_id(writer_id);
+    report.add_staged_copies()->set_job_id(1);
+    report.mutable_staged_copies(0)->set_is_complete(has_rows);
+    registry_.add_report(topology_, report, now_);
+    query_archives();
+  }
+
+  bool is_admitted() { return registry_.admit_publication(topology_, request_, now_).has_value(); }
+
+  proto::ImportRequest request_;
+};
+
+TEST_F(PublicationGateTest, NewLeaderAwaitsTheWriterOfEachCopyOfAnArchive) {
+  add_writer_report(1, /*has_rows=*/true);
+  add_writer_report(2, /*has_rows=*/false);
+  EXPECT_FALSE(is_admitted());
+  registry_ = ArchiveRegistry(now_);
+  add_writer_report(1, /*has_rows=*/true);
+  EXPECT_FALSE(is_admitted());
+  add_writer_report(2, /*has_rows=*/true);
+  EXPECT_TRUE(is_admitted());
+}
+
+TEST_F(PublicationGateTest, StoppedWriterIsAwaitedOnlyOnRequest) {
+  add_writer_report(1, /*has_rows=*/false);
+  now_ += kTimeout;
+  EXPECT_TRUE(is_admitted());
+  request_.add_required_archive_ids(7);
+  EXPECT_FALSE(is_admitted());
+  add_writer_report(2, /*has_rows=*/true);
+  EXPECT_TRUE(is_admitted());
+}
+
+TEST_F(PublicationGateTest, ExactRefillAwaitsNoWriter) {
+  add_writer_report(1, /*has_rows=*/false);
+  topology_.mutable_imports(0)->set_kind(proto::ImportJob::EXACT_REFILL);
+  EXPECT_TRUE(is_admitted());
+}
+
+TEST_F(PublicationGateTest, ClusterVersion4AwaitsNoWriter) {
+  topology_.set_cluster_version(kClusterVersion4);
+  add_writer_report(1, /*has_rows=*/false);
+  EXPECT_TRUE(is_admitted());
+  EXPECT_THAT(topology_.archive_writer_ids(), IsEmpty());
 }
 
 TEST_F(ArchiveRegistryTest, ReportNeedsRangeOfAdminRole) {

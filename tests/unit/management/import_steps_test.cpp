@@ -123,7 +123,7 @@ TEST_F(ImportStepsTest, EndOfRestoreAndPromotionAbortActiveJob) {
   const auto stays_active = [&](const RestoreState& state, const RestoreState& next_state) {
     proto::Topology next = *view_.topology;
     *next.mutable_restore() = encode_restore_state(state);
-    apply_restore_state(encode_restore_state(next_state), next);
+    EXPECT_TRUE(apply_restore_state(encode_restore_state(next_state), next));
     return is_job_active(next.imports(0));
   };
   const RestoreState complete{.backup_id = 7, .is_complete = true};
@@ -131,6 +131,25 @@ TEST_F(ImportStepsTest, EndOfRestoreAndPromotionAbortActiveJob) {
   EXPECT_FALSE(stays_active({.backup_id = 7, .is_complete = true, .is_standby = true}, complete));
   EXPECT_TRUE(stays_active({.backup_id = 7}, {.backup_id = 7, .backup_version = 5}));
   EXPECT_TRUE(stays_active(complete, {.backup_id = 7, .is_complete = true, .skipped_version_bounds = {1, 2}}));
+}
+
+TEST_F(ImportStepsTest, RestoreEndsOnlyWithTheRowsOfItsVersion) {
+  proto::Topology topology;
+  topology.set_cluster_version(kClusterVersion4);
+  *topology.mutable_restore() = encode_restore_state({.backup_id = 7, .backup_version = 5});
+  proto::ImportJob& job = *topology.add_imports();
+  job.set_name(derive_job_name(proto::ImportJob::CLUSTER_RESTORE));
+  job.set_state(proto::ImportJob::PUBLISHED);
+  const auto apply_state = [&](Version version, bool is_complete) {
+    const RestoreState state{.backup_id = 7, .backup_version = version, .is_complete = is_complete};
+    return apply_restore_state(encode_restore_state(state), topology).has_value();
+  };
+  EXPECT_FALSE(apply_state(6, /*is_complete=*/false));
+  topology.set_cluster_version(kClusterVersion5);
+  EXPECT_TRUE(apply_state(6, /*is_complete=*/false));
+  EXPECT_FALSE(apply_state(6, /*is_complete=*/true));
+  EXPECT_TRUE(apply_state(5, /*is_complete=*/false));
+  EXPECT_TRUE(apply_state(5, /*is_complete=*/true));
 }
 
 TEST_F(ImportStepsTest, MovesAreStalledOnlyWhileNoTargetCopiesRows) {

@@ -91,7 +91,7 @@ TEST_F(PublishedPartsTest, UpgradeRecordsEarlierJobs) {
 
 TEST_F(PublishedPartsTest, RestoresAndJobsWithoutRowsAreNotRecorded) {
   proto::ImportJob& refill = *topology_.add_imports() = create_job(1);
-  refill.set_name(std::string(kExactRefillJobPrefix));
+  refill.set_name(derive_job_name(proto::ImportJob::EXACT_REFILL));
   refill.set_replaces_rows(true);
   (*topology_.add_imports() = create_job(2)).set_end(std::string(kKeySpaceEnd));
   (*topology_.add_imports() = create_job(3)).mutable_parts(0)->clear_totals();
