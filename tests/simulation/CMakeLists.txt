@@ -58,8 +58,12 @@ foreach(safeguard group_row_read pooled_acknowledgement request_floor request_lo
 endforeach()
 math(EXPR import_seed_count "${seed_count} / 5")
 add_test(NAME simulation_import_seeds COMMAND simulator --imports --count ${import_seed_count})
-foreach(safeguard archive_slice_version import_emptiness import_totals)
+foreach(safeguard import_emptiness import_totals)
   add_test(NAME safeguard_${safeguard} COMMAND simulator --imports --count 2000 --jobs 2 --disable-safeguard ${safeguard})
+endforeach()
+add_test(NAME simulation_recovery_seeds COMMAND simulator --recovery --count ${import_seed_count})
+foreach(safeguard archive_before_publication archive_slice_version whole_commits)
+  add_test(NAME safeguard_${safeguard} COMMAND simulator --recovery --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()
 add_test(NAME safeguard_roll_back_outcomes
          COMMAND simulator --wrong-suspicions --count 2000 --jobs 2 --disable-safeguard roll_back_outcomes)

@@ -197,6 +197,7 @@ int main(int argc, char** argv) {
   app.add_flag("--zones", options.focus.has_zone_faults, "Fail one whole zone at a time in every seed");
   app.add_flag("--owner-leases", options.focus.has_owner_leases, "Run engines with owner leases in every seed");
   app.add_flag("--imports", options.focus.has_imports, "Run imports and prefix restores in every seed");
+  app.add_flag("--recovery", options.focus.has_recovery, "Restore or promote a second cluster in every seed");
   app.add_flag("--wrong-suspicions", options.focus.has_wrong_suspicions, "Bound the suspicion timeout in every seed");
   app.add_option("--cluster-version", options.focus.cluster_version, "The cluster version of every seed")
       ->check(CLI::Range(kMinClusterVersion, get_max_cluster_version()))

@@ -1,1 +1,1 @@
-tillerkv_add_library(simulation tillerkv_test_support tillerkv_workload tillerkv_archive tillerkv_node tillerkv_table)
+tillerkv_add_library(simulation tillerkv_test_support tillerkv_workload tillerkv_restore tillerkv_node tillerkv_table)

@@ -49,6 +49,7 @@ struct SeedFocus {
   bool has_owner_leases = false;  // Only this focus adds them.
   bool has_actor_hosts = false;   // Only this focus adds them.
   bool has_imports = false;       // Only this focus adds them.
+  bool has_recovery = false;      // See run_recovery_seed, which ignores the other fields.
   ClusterVersion cluster_version = kClusterVersion5;
 };
 

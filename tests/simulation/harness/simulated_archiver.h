@@ -1,46 +1,48 @@
 #pragma once
 
-#include <map>
+#include <list>
 
-#include "archive/writer/log_receiver.h"
-#include "checker/history/history.h"
-#include "runtime/event_loop.h"
-#include "tests/support/memory_target.h"
+#include "archive/archive_reader.h"
+#include "archive/writer/planning.h"
+#include "import/transfer.h"
+#include "tests/simulation/harness/cluster_monitor.h"
+#include "tests/simulation/harness/simulated_process.h"
 
 namespace tillerkv::simulation {
 
-// Archives the simulated cluster. It drives the production ArchiveWriter from one coroutine instead of threads, and
-// reopens it at random, as after a crash.
+// For a command of a SimulatedProcess.
+TransferOptions get_simulated_transfer_options(Duration timeout = 20s);
+
+// Runs the production writer of one archive of the simulated cluster, in successive processes.
 class SimulatedArchiver {
  public:
-  SimulatedArchiver(EventLoop& loop, Database database) : loop_(loop), client_(std::move(database), 500ms) {}
+  SimulatedArchiver(SimulatedNetwork& network, const SimulatedCluster& cluster, const ClusterMonitor& monitor);
 
-  // Call it on the loop. Steps follow until the archive holds a version that was confirmed after request_stop.
-  void start_step();
-  void request_stop() { is_stopping_ = true; }
-  bool has_stopped() const { return has_stopped_; }
-  // Adds restores of random versions to `history`, as reads at those versions. Fails if the newest version or a sampled
-  // one, with its queues and system rows, differs from the cluster.
-  Result<void> record_restores(checker::History& history);
+  // An earlier writer that is still running is fenced.
+  void start_writer(const TargetFaults& faults = {});
+  void kill_writers();
+  bool have_writers_ended() const { return std::ranges::all_of(writers_, &SimulatedProcess::has_ended); }
+
+  const std::shared_ptr<MemoryTarget>& get_target() const { return target_; }
+  // Its accesses take no time. Null until the archive exists.
+  const ArchiveReader* refresh_reader();
+  // The newest version at which all keys are restorable, or 0.
+  Version find_max_version();
+  // Returns the bounds of each restorable interval, and random versions inside it.
+  std::vector<Version> draw_versions(bool allows_partial);
+  // Adds restores of such versions to `history`, as reads at `time`.
+  Result<void> record_restores(checker::History& history, checker::Time time);
 
  private:
-  Future<void> run_step();
-  Future<void> archive_log();
-  Future<std::string> read_rows(KeyRange range, Version version);
-  Future<void> copy_ranges(std::vector<KeyRange> ranges, std::optional<Version> version);
-  Future<void> close_gap(proto::ArchiveGap gap);
-  Version get_last_version() const;
+  Result<void> run_writer(SimulatedProcess& process, const TargetFaults& faults);
 
-  EventLoop& loop_;
-  client::RawClient client_;
+  SimulatedNetwork& network_;
+  const SimulatedCluster& cluster_;
+  const ClusterMonitor& monitor_;
+  ArchivePolicy policy_;
   std::shared_ptr<MemoryTarget> target_ = std::make_shared<MemoryTarget>();
-  const ArchivePolicy policy_{.merge_file_count = 4, .unmerged_file_count = 1, .min_refresh_log_bytes = 30'000};
-  std::unique_ptr<ArchiveWriter> writer_;
-  bool is_stopping_ = false;
-  bool has_stopped_ = false;
-  std::map<Version, std::string> cluster_rows_;  // All rows at some versions. The last is the final one.
-  checker::Time stop_time_ = 0;
-  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<ArchiveReader> reader_;
+  std::list<SimulatedProcess> writers_;
 };
 
 }  // namespace tillerkv::simulation

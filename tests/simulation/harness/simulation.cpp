@@ -7,6 +7,7 @@
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/harness/fault_injector.h"
+#include "tests/simulation/harness/recovery_run.h"
 #include "tests/simulation/harness/replica_check.h"
 #include "tests/simulation/harness/simulated_archiver.h"
 #include "tests/simulation/harness/tolerated_faults.h"
@@ -95,8 +96,8 @@ void Simulation::start_workload() {
 }
 
 void Simulation::start_archiver() {
-  archiver_ = std::make_unique<SimulatedArchiver>(client_loop_, connect_client(cluster_.get_nodes().front()));
-  client_loop_.post([this] { archiver_->start_step(); });
+  archiver_ = std::make_unique<SimulatedArchiver>(network_, cluster_, monitor_);
+  archiver_->start_writer({.error_probability = 0.01});
 }
 
 Result<void> Simulation::wait_for_progress(std::string_view description, absl::FunctionRef<bool()> condition,
@@ -135,9 +136,14 @@ Result<void> Simulation::finish_run(const checker::CheckOptions& checks) {
     }
   }
   if (result && archiver_) {
-    archiver_->request_stop();
-    result = wait_for_progress("the archive", [&] { return archiver_->has_stopped(); }, kRecoveryTimeout);
-    if (result) result = archiver_->record_restores(history_);
+    const Version version = monitor_.get_committed_records().rbegin()->second->get_header().last_version;
+    result =
+        wait_for_progress("the archive", [&] { return archiver_->find_max_version() >= version; }, kRecoveryTimeout);
+    if (result) result = archiver_->record_restores(history_, get_history_time());
+  }
+  if (archiver_) {
+    archiver_->kill_writers();
+    CHECK(scheduler_.run_until([&] { return archiver_->have_writers_ended(); }));
   }
   const bool is_complete = result || result.error().code != kNoProgress;
   if (result) result = wait_for_replicas();
@@ -207,6 +213,7 @@ Result<void> run_availability_check(Simulation& simulation, bool has_zone_faults
 }  // namespace
 
 SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
+  if (focus.has_recovery) return run_recovery_seed(seed);
   const bool checks_availability =
       focus.has_zone_faults || (seed % kSeedsPerAvailabilityRun == 0 && !focus.has_actors && !focus.has_actor_hosts &&
                                 !focus.has_imports && !focus.has_wrong_suspicions);
@@ -220,7 +227,8 @@ SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
   const SimulatedScheduler& scheduler = simulation.get_scheduler();
   if (Result<void> started = simulation.start_cluster(); !started) return {started};
   simulation.start_workload();
-  if (focus.has_imports) simulation.start_archiver();
+  // Its writer delays each publication, so the other seeds have more imports.
+  if (focus.has_imports && seed % 2 == 0) simulation.start_archiver();
   Result<void> result =
       checks_availability ? run_availability_check(simulation, focus.has_zone_faults) : run_random_faults(simulation);
   if (result) result = check_replicas(simulation.get_cluster(), simulation.get_monitor());
