@@ -2,6 +2,7 @@
 
 #include "common/test_hooks.h"
 #include "node/read_messages.h"
+#include "protocol/message_intervals.h"
 #include "protocol/pins.h"
 #include "protocol/validation.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kReleaseInterval = 1ms;
 // The reads of an unavailable shard occupy slots for at most this long, so that other transactions keep starting.
 constexpr Duration kAdmissionWindow = 250ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
+// A working replica lacks no older record. A read that waits at any other one is hedged.
+constexpr int kMaxFollowIntervalsBehind = 2;
 constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
 
 Result<void> relay_pins(const proto::Message& message, RowReader& rows) {
@@ -173,11 +176,19 @@ void ClientService::release_delayed_reads() {
   release_timer_->start(kReleaseInterval);
 }
 
+CommitPoint ClientService::select_read_point(const proto::ReadRequest& request) {
+  if (request.min_version() == 0 || request.version() != 0) return known_point_;
+  const Duration max_age = kMaxFollowIntervalsBehind * compute_follow_interval(context_.get_size());
+  const CommitPoint point = recent_points_.select_point(known_point_, request.min_version(), max_age, loop_.get_time());
+  if (point.index < known_point_.index) count_probe("read_at_older_point");
+  return point;
+}
+
 // A point from a client serves only that client's read: the node adopts points from servers alone.
 void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   known_point_.advance_to(store_.get_log_reader().get_commit_point());
   if (request.known_point().index() <= known_point_.index) {
-    encode_point(known_point_, *request.mutable_known_point());
+    encode_point(select_read_point(request), *request.mutable_known_point());
   } else if (!authenticator_.is_authentic(request.known_point())) {
     // Retryable: while the key is being replaced, an honest client succeeds once this node learns the point itself.
     return refuse_read(id, request,

@@ -7,6 +7,7 @@
 #include "node/commit_forwarder.h"
 #include "node/log_page_service.h"
 #include "node/read_limiter.h"
+#include "node/recent_points.h"
 #include "node/status_service.h"
 #include "node/subscription_service.h"
 #include "node/watch_service.h"
@@ -36,6 +37,8 @@ class ClientService {
   void handle_commit(ChannelId id, Channel& channel, proto::Message& message);
   void handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request);
   void start_read(ChannelId id, proto::ReadRequest request);
+  // Returns the point that the shard replica must have applied.
+  CommitPoint select_read_point(const proto::ReadRequest& request);
   bool can_start_transaction(Duration max_delay) const;
   void release_delayed_reads();
   void refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error, Duration min_retry_delay = {});
@@ -54,6 +57,7 @@ class ClientService {
   SubscriptionService subscriptions_{store_, channels_, authenticator_};
   LogPageService log_pages_{store_, channels_, known_point_, authenticator_};
   proto::Message node_list_;
+  RecentPoints recent_points_;
   AdmissionQueue delayed_reads_;
   AdmissionWindow admission_window_;
   LatencyHistogram read_latency_;

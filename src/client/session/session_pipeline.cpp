@@ -336,6 +336,7 @@ bool SessionPipeline::start_attempt() {
   attempt->has_turn_ = true;
   if (call->confirmed_version == 0 && !call->needs_confirmation) {
     attempt->cached_reads_.emplace(cache_, call->prefetched_rows);
+    attempt->accepts_older_rows_ = call->run.rejection_count == 0 && !call->run.has_had_turn();
   }
   if (call->turn_promise) {
     std::exchange(call->turn_promise, std::nullopt)->set_result({});

@@ -289,11 +289,15 @@ void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
   }
   if (needs_confirmation_) return confirm_version(std::move(read));
   proto::ReadRequest& request = *message.mutable_read_request();
-  // A node chooses no version older than the commits whose replies this client has received. After a read without
-  // conflicts, only commits without writes can still land (R6).
-  const bool is_outdated = cached_reads_ && !cached_reads_->has_snapshot_version() &&
-                           get_snapshot_version() < cached_reads_->get_cache().get_min_server_version();
-  request.set_version(is_outdated ? 0 : get_snapshot_version());
+  // A node chooses no version older than min_version, or else than the commits whose replies this client has received.
+  // After a read without conflicts, only commits without writes can still land (R6).
+  const Version min_version = cached_reads_ ? cached_reads_->get_cache().get_min_server_version() : 0;
+  const bool needs_version = cached_reads_ && !cached_reads_->has_snapshot_version() &&
+                             (get_snapshot_version() < min_version || read->operation.is_snapshot());
+  request.set_version(needs_version ? 0 : get_snapshot_version());
+  if (accepts_older_rows_ && request.version() == 0 && !read->operation.is_snapshot()) {
+    request.set_min_version(is_safeguard_enabled("read_min_version") ? std::max<Version>(min_version, 1) : 1);
+  }
   request.set_starts_transaction(needs_admission_ && get_snapshot_version() == 0);
   const Instant deadline = read->deadline;
   core_->get_dispatcher().submit_request(

@@ -234,6 +234,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool is_discarded_ = false;  // It may have read the writes of a rejected commit, so it cannot commit.
   // Replaces read_ranges_, unless the attempt reads only from the servers.
   std::optional<CachedReads> cached_reads_;
+  // The attempt is not known to contend with other commits, so it may read rows that lack the newest ones.
+  bool accepts_older_rows_ = false;
   bool is_choosing_snapshot_ = false;                        // The newest active read has no conflicts.
   std::vector<std::unique_ptr<PendingRead>> blocked_reads_;  // Active ones that wait for a pending commit (R3).
 

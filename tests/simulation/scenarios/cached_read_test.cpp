@@ -177,6 +177,85 @@ TEST_F(CachedReadTest, WritesFromOutsideLeaveCallsSerializable) {
   EXPECT_GT(probe_counts["running_attempt_discarded"], 0);
 }
 
+ClusterOptions get_paced_options() {
+  ClusterOptions options = get_default_options();
+  // Only a server that lacks some shard follows through a FollowerHub.
+  options.table_count = 9;
+  options.log_only_count = 3;
+  options.table.shard.version_retention = 500ms;
+  options.node.store.management.min_split_bytes = 50;
+  options.size_factor = 10;
+  return options;
+}
+
+TEST_F(CachedReadTest, OwnWritesAreVisibleAtReplicasThatReceiveLogInIntervals) {
+  start_partial_session(get_paced_options());
+  run_bursts(/*outside_calls_per_burst=*/0);
+  check_serial_execution();
+  EXPECT_EQ(database->get_statistics().abort_count, 0);
+  EXPECT_GT(probe_counts["read_at_older_point"], 0);
+}
+
+TEST_F(CachedReadTest, ReadsOfOlderRowsLeaveCallsSerializable) {
+  start_partial_session(get_paced_options());
+  run_bursts(/*outside_calls_per_burst=*/2);
+  check_serial_execution();
+  EXPECT_GT(probe_counts["read_at_older_point"], 0);
+}
+
+class OlderRowsTest : public CachedSessionFixture {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.size_factor = 100;
+    start_session({.cache_ranges = {{"own/", "own0"}}}, options);
+    require_value(wait_for(set_value(*outside, "foreign", "old")));
+    run_for(1s);
+    // The node samples its commit point at each such read.
+    proto::Message request;
+    request.mutable_read_request()->set_min_version(1);
+    require_value(wait_for(send_request(get_follower(), request)));
+    intercept_frames(FrameAction::hold,
+                     [](const SimulatedFrame& frame) { return frame.get_type() == proto::Message::kFollowBatch; });
+  }
+
+  // Returns what each attempt of one call has read. The shard replicas receive the log again after 20 ms.
+  std::vector<std::string> read_in_session(ReadOptions options = {}) {
+    std::vector<std::string> values;
+    Future<void> call = session->run([&](Transaction transaction) -> Future<void> {
+      const auto other = co_await transaction.get("other");
+      if (!other) co_return std::unexpected(other.error());
+      const auto value = co_await transaction.get("foreign", options);
+      if (!value) co_return std::unexpected(value.error());
+      values.push_back(value->value_or(""));
+      co_return transaction.set("own/copy", values.back());
+    });
+    run_for(20ms);
+    release_frames();
+    require_value(wait_for(std::move(call)));
+    return values;
+  }
+};
+
+// R4.
+TEST_F(OlderRowsTest, OnlyFirstAttemptMissesNewestCommit) {
+  require_value(wait_for(set_value(*database, "foreign", "new")));
+  EXPECT_EQ(read_in_session(), (std::vector<std::string>{"old", "new"}));
+}
+
+// R2.
+TEST_F(OlderRowsTest, NoAttemptMissesCommitOfItsSession) {
+  require_value(wait_for(
+      session->run([](Transaction transaction) -> Future<void> { co_return transaction.set("foreign", "new"); })));
+  EXPECT_EQ(read_in_session(), std::vector<std::string>{"new"});
+}
+
+// R6.
+TEST_F(OlderRowsTest, ReadWithoutConflictsMissesNoCommitOfItsClient) {
+  require_value(wait_for(set_value(*database, "foreign", "new")));
+  EXPECT_EQ(read_in_session({.snapshot = true}), std::vector<std::string>{"new"});
+}
+
 TEST_F(CachedReadTest, RangesThatDoNotFitAreReadFromTheServers) {
   ClusterOptions options = get_default_options();
   options.client.cache_memory_bytes = 1500;
