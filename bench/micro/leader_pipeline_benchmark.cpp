@@ -14,6 +14,8 @@
 #include "leader/pipeline/commit_pipeline.h"
 #include "leader/role/peer_service.h"
 #include "protocol/channel.h"
+#include "protocol/commit_encoding.h"
+#include "protocol/request_list.h"
 #include "runtime/posix_host.h"
 
 namespace tillerkv::bench {
@@ -22,6 +24,7 @@ namespace {
 constexpr std::uint32_t kActorCount = 10'000'000;
 constexpr std::size_t kStateBytes = 160;
 constexpr std::uint32_t kNodeCount = 10;
+constexpr std::uint32_t kEnginesPerNode = 20;
 constexpr std::uint32_t kGroupCount = 16'384;
 // The versions by which the read of a group row is older than the other reads.
 constexpr Version kDirectoryLag = 20'000;
@@ -80,7 +83,7 @@ class LoadNode {
         calls_(kRequestsInFlight / kNodeCount),
         channel_(loop, loop.connect(address, Service::peer), {}, kIdleTimeout, Role::server,
                  {.handle_open = [this] { fill_window(); },
-                  .handle_message = [this](proto::Message& message) { return handle_reply(message.commit_reply()); },
+                  .handle_message = [this](proto::Message& message) { return handle_replies(message.reply_batches()); },
                   .handle_close = [](const Error& error) { CHECK_EQ(error.message, ""); }}) {}
 
  private:
@@ -93,11 +96,28 @@ class LoadNode {
   void fill_window() {
     for (std::uint32_t index = 0; index < sequences_.size(); ++index) idle_sessions_.push_back(index);
     for (std::size_t index = 0; index < calls_.size(); ++index) start_call(index);
+    send_batch();
   }
 
-  Result<void> handle_reply(const proto::CommitReply& reply) {
+  void send_batch() {
+    proto::Message message;
+    proto::RequestBatch& batch = *message.mutable_request_batches()->add_batches();
+    batch.set_path_number(1);
+    batch.set_requests(std::exchange(requests_, {}));
+    channel_.send_message(message);
+  }
+
+  Result<void> handle_replies(const proto::ReplyBatches& replies) {
+    for (const proto::ReplyBatch& batch : replies.batches()) {
+      snapshot_version_ = std::max(snapshot_version_, batch.known_point().version());
+      for (const proto::CommitReply& reply : batch.replies()) handle_reply(reply);
+    }
+    send_batch();
+    return {};
+  }
+
+  void handle_reply(const proto::CommitReply& reply) {
     CHECK(reply.has_conflict_range() || (!reply.has_error() && reply.version() > kBase.last_version));
-    snapshot_version_ = reply.known_point().version();
     Call& call = calls_[reply.id()];
     if (reply.has_error()) {
       if (call.reservation_token == 0) call.reservation_token = random_.draw_integer(1, ~std::uint32_t{0});
@@ -106,7 +126,6 @@ class LoadNode {
       idle_sessions_.push_back(call.session_index);
       start_call(reply.id());
     }
-    return {};
   }
 
   void start_call(std::size_t index) {
@@ -119,7 +138,7 @@ class LoadNode {
   void send_request(std::size_t index) {
     const Call& call = calls_[index];
     std::uint64_t& sequence = sequences_[call.session_index];
-    proto::CommitRequest& request = *message_.mutable_commit_request();
+    proto::CommitRequest& request = request_;
     request.Clear();
     request.set_id(index);
     request.set_client_id(make_client_id(call.session_index * kNodeCount + node_index_));
@@ -136,7 +155,8 @@ class LoadNode {
     const Version directory_version = std::max(snapshot_version_, kBase.last_version + kDirectoryLag) - kDirectoryLag;
     append_read_group(*request.mutable_read_groups(), sequence, {directory_version}, request.reads().size());
     add_operations(call.action, request);
-    channel_.send_message(message_);
+    append_listed_request(
+        requests_, {.connection_id = call.session_index % kEnginesPerNode, .encoded = encode_commit_request(request)});
   }
 
   const ActorDistribution& actors_;
@@ -146,7 +166,8 @@ class LoadNode {
   std::deque<std::uint32_t> idle_sessions_;
   std::vector<Call> calls_;
   Version snapshot_version_ = kBase.last_version;
-  proto::Message message_;
+  proto::CommitRequest request_;
+  std::string requests_;
   Channel channel_;
 };
 

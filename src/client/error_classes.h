@@ -11,6 +11,11 @@ inline bool is_retryable_rejection(ErrorCode code) {
          code == ErrorCode::future_version;
 }
 
+// A conflict is not retryable if its run has exceeded the budget of a reservation.
+inline bool should_run_again(const Error& error) {
+  return error.code == ErrorCode::conflict ? error.is_retryable : is_retryable_rejection(error.code);
+}
+
 // The transaction did not take effect and never will.
 inline bool is_decided_rejection(ErrorCode code) {
   return is_retryable_rejection(code) || code == ErrorCode::range_lost || code == ErrorCode::range_reserved;

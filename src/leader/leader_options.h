@@ -14,6 +14,8 @@ struct LeaderOptions {
   Duration conflict_step_duration = 500us;
   // Fewer reads are always checked in one step.
   std::size_t min_stepped_read_count = 33;
+  // The sum of the delays that one reservation may cause to commits that ask for none.
+  Duration reservation_delay_budget = 20s;
   std::size_t max_cached_clients = 4'000'000;
   // A node starts to follow just after a failover, when the table servers are busy with the backlog.
   Duration client_preload_delay = 500ms;

@@ -35,6 +35,8 @@ std::string_view describe_node_counter(std::string_view metric_name) {
       {"node_leader_expired_owner_leases_total", "Owner leases ended for lack of renewals."},
       {"node_leader_owner_leases", "Live owner leases."},
       {"node_leader_requests_total", "Requests received."},
+      {"node_leader_reservations_over_budget_total",
+       "Reservations ended because they would delay other commits too long."},
       {"node_leader_reservations_total", "Ranges reserved after repeated conflicts."},
       {"node_leader_standby_cursor_version", "The last version that a standby cluster has replayed."},
       {"node_leader_throttle_waits_total", "Waits for lagging replicas."},

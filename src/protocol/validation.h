@@ -18,6 +18,8 @@ namespace tillerkv {
 inline constexpr Duration kMaxCommitHold = 10s;
 // A client requests a reservation for this long, plus at most twice the duration of its attempt.
 inline constexpr Duration kReservationMargin = 100ms;
+// A reservation allows the next attempt to take twice as long as the last, but at most this much longer.
+inline constexpr Duration kMaxAttemptGrowth = 400ms;
 // The highest backup_version of ADVANCE_VERSION with the read-write role, with the admin role, and of a full restore.
 // No cluster's commits span the gap to the next limit, or from the last one to the end of a signed 64-bit integer.
 inline constexpr Version kMaxReadWriteRestoredVersion = Version{1} << 52;

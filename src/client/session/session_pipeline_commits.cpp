@@ -355,7 +355,7 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
     call->needs_validation = call->needs_empty_pipeline = true;
     return move_call(*call, Stage::waiting, /*is_first=*/true);
   }
-  if (!call->is_run || !is_retryable_rejection(error.code)) return return_call(call, *rejected.result);
+  if (!call->is_run || !should_run_again(error)) return return_call(call, *rejected.result);
   if (error.code == ErrorCode::conflict && !calls_[std::to_underlying(Stage::waiting)].empty()) {
     shared_token_ = rejected.reservation_token != 0 ? rejected.reservation_token : core_.get_loop().draw_random();
     contention_end_ = core_.get_loop().get_time() + kContentionDuration;

@@ -9,8 +9,6 @@ constexpr std::uint32_t kMaxBackoffRejections = 5;
 constexpr Duration kBaseBackoff = 500us;
 constexpr std::uint32_t kMaxBackoffDoublings = 8;
 constexpr std::uint32_t kRejectionsBeforeReservation = 2;
-// A reservation allows the next attempt to take twice as long as the last, but at most this much longer.
-constexpr Duration kMaxAttemptGrowth = 400ms;
 constexpr Duration kMaxRunAge = 1h;
 constexpr Duration kMaxEncodedTimeout = 24h;
 constexpr Duration kReleaseTimeout = 400ms;

@@ -181,7 +181,7 @@ void RunStep::handle_validation(Response& response, bool has_reads) {
 void RunStep::handle_failure(const Error& error) {
   ClientCore& core = attempt_->get_core();
   // The dispatcher has resent a refused request for as long as the deadline allows.
-  if (!is_retryable_rejection(error.code) || core.is_closed() || attempt_->discard_error_) {
+  if (!should_run_again(error) || core.is_closed() || attempt_->discard_error_) {
     return finish_run(std::unexpected(error));
   }
   RunProgress& run = *attempt_->run_;

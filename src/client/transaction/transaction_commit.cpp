@@ -332,6 +332,7 @@ Result<Version> TransactionState::decode_commit_result(const Response& response)
   if (response.reply && (error.code == ErrorCode::conflict || error.code == ErrorCode::sequence_reused)) {
     const proto::CommitReply& reply = response.reply->commit_reply();
     error.version = reply.version();
+    if (reply.exceeds_reservation_budget()) error.is_retryable = false;
     if (reply.has_conflict_range()) {
       const proto::KeyRange& range = reply.conflict_range();
       error.conflict_begin = range.begin();

@@ -152,7 +152,10 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   ++waiting_count_;
   waiting_bytes_ += pending.byte_count;
   if (is_validation) return read_checks_.hold_request(std::move(pending));
-  if (!activations_.try_hold_request(pending)) queue_.push_back(std::move(pending));
+  if (!activations_.try_hold_request(pending)) {
+    const bool fits_next_batch = waiting_bytes_ < options_.max_batch_bytes && count_available_bytes() > 0;
+    fair_queue_.add_request(std::move(pending), fits_next_batch);
+  }
   schedule_batch();
 }
 
@@ -234,6 +237,7 @@ void CommitPipeline::form_batches() {
     end_expired_leases();
     batch_start_time_ = loop_.get_time();
     activations_.start_batch(batch_start_time_);
+    fair_queue_.start_batch(batch_start_time_, count_available_bytes());
     const conflict::Work work_limit =
         index.get_total_work() + kMaxConflictStepsPerBatch * (options_.conflict_step_duration / 1ns);
     for (std::size_t count = 0;
@@ -249,6 +253,7 @@ void CommitPipeline::form_batches() {
       const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
       log_.append_batch(batch.entries, batch.last_version, history_time_ms);
       batches_.push_back({batch.last_version, std::move(replies), now, batch.entries.size()});
+      in_flight_bytes_ += batch.entries.size();
       ++batch_count_;
     } else if (!batches_.empty()) {
       // These replies changed nothing, but may repeat outcomes that are still in flight.
@@ -256,6 +261,8 @@ void CommitPipeline::form_batches() {
     } else {
       for (HeldReply& held : replies) release_reply(held);
     }
+    if (const auto time = fair_queue_.get_release_time()) fair_queue_timer_->start(*time - batch_start_time_);
+    has_more |= fair_queue_.waits_for_log() && batches_.empty();
     // The next batch forms in the next iteration, after this one and the loader's reads were written to the sockets.
     if (has_more || activations_.needs_next_batch()) return schedule_batch();
   }
@@ -270,6 +277,11 @@ bool CommitPipeline::can_form_batch() const {
   return !is_stopped_ && !log_.is_backlog_full() && batches_.size() < (is_full ? std::max(limit, full_limit) : limit);
 }
 
+std::int64_t CommitPipeline::count_available_bytes() const {
+  const std::size_t limit = std::max(options_.max_batch_bytes, recently_committed_.get_sum());
+  return static_cast<std::int64_t>(limit) - static_cast<std::int64_t>(in_flight_bytes_);
+}
+
 bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   if (auto client = loaded_request_count_ == 0 ? loader_.take_loaded_client() : std::nullopt) {
     resolver_.add_client_row(client->client_id, {client->row, client->write_version});
@@ -278,6 +290,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     loaded_request_count_ = requests.size();
     loaded_client_ = std::move(*client);
   }
+  fair_queue_.release_requests();
   if (loaded_request_count_ == 0) activations_.release_requests(queue_);
   if (queue_.empty()) return false;
   if (loaded_request_count_ > 0) --loaded_request_count_;
@@ -432,6 +445,8 @@ void CommitPipeline::handle_commit() {
     append_window_.add_sample(now - batches_.front().append_time, now);
     for (HeldReply& held : batches_.front().replies) release_reply(held);
     committed_bytes_ += batches_.front().bytes;
+    in_flight_bytes_ -= batches_.front().bytes;
+    recently_committed_.add_bytes(batches_.front().bytes, now);
     batches_.pop_front();
   }
   loader_.schedule_reads();
@@ -473,6 +488,7 @@ void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
   counters["leader_batches_total"] = batch_count_;
   counters["leader_commits_total"] = commit_count_;
   counters["leader_reservations_total"] = reservations_.get_grant_count();
+  counters["leader_reservations_over_budget_total"] = reservations_.get_exhausted_count();
   counters["leader_throttle_waits_total"] = throttle_count_;
   counters["leader_owner_leases"] = resolver_.get_leases().get_live_ids().size();
   counters["leader_expired_owner_leases_total"] = expired_lease_count_;

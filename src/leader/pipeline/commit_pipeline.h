@@ -10,8 +10,10 @@
 #include "leader/pipeline/activation_queue.h"
 #include "leader/pipeline/append_window.h"
 #include "leader/pipeline/archive_replay.h"
+#include "leader/pipeline/fair_queue.h"
 #include "leader/pipeline/hot_keys.h"
 #include "leader/pipeline/read_check_queue.h"
+#include "leader/pipeline/recent_bytes.h"
 #include "leader/pipeline/request_prefetcher.h"
 #include "leader/pipeline/reservations.h"
 #include "leader/pipeline/resolver.h"
@@ -55,6 +57,9 @@ class CommitPipeline {
   void describe_pipeline(proto::NodeStatus& status) const;
 
  private:
+  // The log is congested if the bytes in flight exceed one full batch, and those that it commits in this time.
+  static constexpr Duration kCongestionDelay = 8ms;
+
   struct HeldReply {
     OriginId origin;
     PendingReply reply;
@@ -75,6 +80,8 @@ class CommitPipeline {
   void schedule_batch();
   void form_batches();
   bool can_form_batch() const;
+  // How many further bytes in flight would congest the log. It may be negative.
+  std::int64_t count_available_bytes() const;
   void advance_history_time();
   void update_restore_refusal();
   void record_publications();
@@ -112,7 +119,9 @@ class CommitPipeline {
   bool was_backlog_full_ = false;  // At the end of the last form_batches.
 
   std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.
-  std::deque<PendingRequest> queue_;
+  std::deque<PendingRequest> queue_;                // In the order of their decisions.
+  FairQueue fair_queue_{queue_};
+  std::unique_ptr<Timer> fair_queue_timer_ = loop_.create_timer([this] { schedule_batch(); });
   ActivationQueue activations_;
   RequestPrefetcher prefetcher_{queue_, resolver_};
   // Of the requests in the queues, the loaders, the reservations and the read checks.
@@ -125,7 +134,7 @@ class CommitPipeline {
   LeaseLoader lease_loader_;
   LeaseExpiry lease_expiry_{resolver_.get_leases(), loop_.get_time(),
                             resolver_.get_last_replayed().cluster_version >= kClusterVersion4};
-  Reservations reservations_{queue_};
+  Reservations reservations_{queue_, options_.reservation_delay_budget};
   std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
   ReadCheckQueue read_checks_{loop_, resolver_, options_,
                               std::bind_front(&CommitPipeline::release_checked_requests, this)};
@@ -135,6 +144,8 @@ class CommitPipeline {
   // stores.
   std::vector<std::shared_ptr<RequestView>> decided_requests_;
   std::deque<Batch> batches_;
+  std::size_t in_flight_bytes_ = 0;  // Of batches_.
+  RecentBytes recently_committed_{kCongestionDelay};
   AppendWindow append_window_;
   std::deque<Validation> validations_;
   std::unique_ptr<Timer> batch_timer_;

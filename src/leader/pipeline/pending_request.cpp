@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "leader/conflict/range_filter.h"
+#include "leader/conflict/work.h"
 #include "protocol/operations.h"
 #include "protocol/ownership_rows.h"
 
@@ -54,8 +55,11 @@ std::shared_ptr<RequestView> copy_request(const RequestView& source) {
 
 PendingRequest wrap_request(std::shared_ptr<RequestView> request, std::size_t packed_size = 0) {
   const RequestView& view = *request;
+  conflict::Work work = 0;
+  visit_mutations(view.mutations, [&](const Mutation& mutation) { work += conflict::estimate_insertion(mutation); });
   return {.request = std::move(request),
           .byte_count = static_cast<std::uint32_t>(count_list_bytes(view)),
+          .write_work = static_cast<std::uint32_t>(work),
           .packed_size = static_cast<std::uint16_t>(packed_size),
           .is_commit = view.kind == proto::CommitRequest::COMMIT};
 }

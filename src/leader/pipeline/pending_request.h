@@ -84,6 +84,7 @@ struct PendingRequest {
   std::shared_ptr<RequestView> request;  // It also owns what the view points to.
   std::uint32_t connection_id = 0;       // See ListedRequest.
   std::uint32_t byte_count = 0;          // Of the request's lists and annotation.
+  std::uint32_t write_work = 0;          // The conflict::Work of indexing its mutations.
   std::uint16_t packed_size = 0;         // In a shared block: the bytes of the view and its data, up to `reads`.
   bool is_commit = false;                // The kind is COMMIT.
   bool has_bypassed_reservation = false;

@@ -23,8 +23,9 @@ constexpr Duration kMaxReleaseMargin = 150ms;
 constexpr Duration kMinRefusedTimeout = 1s;
 // A request has one ascending run of reads for each of its groups, and one after them.
 constexpr std::size_t kMaxAscendingRunCount = 512;
-// A shorter reservation delays nobody enough to need a cooldown.
+// A shorter reservation delays nobody enough to need a cooldown or a budget.
 constexpr Duration kMinCooledDuration = 20ms;
+constexpr std::size_t kMaxExhaustedTokenCount = 1024;
 // A cooldown holds every request for this much more than kReservationMargin.
 constexpr Duration kMinSlowDuration = 200ms;
 
@@ -66,6 +67,12 @@ bool can_resend_request(const PendingRequest& pending, Instant now) {
 // A reservation usually ends well before its expiry.
 Duration compute_retry_delay(Instant expiry_time, Instant now) { return (expiry_time - now) / 4; }
 
+// The inverse of RunProgress::plan_reservation.
+Duration estimate_attempt_duration(const RequestView& request) {
+  const Duration allowance = milliseconds(request.reservation_ms) - kReservationMargin;
+  return std::max(allowance / 2, allowance - kMaxAttemptGrowth);
+}
+
 void initialize_times(PendingRequest& pending, Instant now) {
   if (pending.hold_deadline != Instant()) return;
   pending.hold_deadline = now + compute_max_hold(*pending.request);
@@ -93,6 +100,7 @@ bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
   const bool is_first_hold = pending.hold_deadline == Instant();
   initialize_times(pending, now);
   if (is_first_hold) pending.hold_deadline = std::min(pending.hold_deadline, now + kMaxSuccessorHoldDuration);
+  if (is_first_hold) charge_delay(pending, reservation, now);
   const bool is_refused = !has_capacity(pending) && can_resend_request(pending, now);
   if (!has_capacity(pending) && !is_refused) pending.hold_deadline = now;
   for (PendingRequest& held : reservation.held_requests) {
@@ -121,7 +129,8 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   if (competitors.empty()) return false;
   Priority priority = get_priority(pending, now);
   // It waits for the attempt in progress once, instead of wasting it. That forms no cycle, because it reserves nothing.
-  if (pending.hold_deadline == Instant() && !reservations_.contains(request.reservation_token)) {
+  const bool is_first_hold = pending.hold_deadline == Instant();
+  if (is_first_hold && !reservations_.contains(request.reservation_token)) {
     priority.first = Instant::max();
   }
   initialize_times(pending, now);
@@ -141,6 +150,7 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
     pending.has_bypassed_reservation = true;
     return false;
   }
+  if (is_first_hold) charge_delay(pending, *blocker, now);
   if (!has_capacity(pending)) {
     refuse_request(pending, compute_retry_delay(blocker->expiry_time, now), now);
     return true;
@@ -200,6 +210,31 @@ const std::vector<Reservations::Reservation*>& Reservations::find_competitors(co
   return competitors_;
 }
 
+void Reservations::charge_delay(const PendingRequest& pending, Reservation& reservation, Instant now) {
+  // One that asks for a reservation contends with the owner, and would delay others in its turn.
+  if (pending.request->reservation_ms != 0 || reservation.expiry_time <= now) return;
+  reservation.charged_delay += std::max(std::min(reservation.attempt_end_time, pending.hold_deadline), now) - now;
+  if (reservation.charged_delay <= delay_budget_) return;
+  count_probe("reservation_exceeds_budget");
+  ++exhausted_count_;
+  if (exhausted_tokens_.size() == kMaxExhaustedTokenCount) exhausted_tokens_.pop_front();
+  exhausted_tokens_.push_back(reservation.token);
+  reservation.expiry_time = now;
+  update_timer(reservation);
+}
+
+bool Reservations::try_fail_run(const RequestView& request, proto::CommitReply& reply) {
+  if (estimate_attempt_duration(request) < kMinCooledDuration) return false;
+  if (std::ranges::find(exhausted_tokens_, request.reservation_token) == exhausted_tokens_.end()) return false;
+  reply.set_exceeds_reservation_budget(true);
+  *reply.mutable_error()->mutable_message() += fmt::format(
+      ". The function takes {} ms, and reserving its reads for that long would delay other commits by more than {} s "
+      "in "
+      "total; read from a snapshot, or use smaller transactions",
+      to_milliseconds(estimate_attempt_duration(request)), delay_budget_ / 1s);
+  return true;
+}
+
 bool Reservations::has_capacity(const PendingRequest& pending) const {
   return held_count_ < kMaxHeldCount && held_bytes_ + pending.byte_count <= kMaxHeldBytes;
 }
@@ -253,7 +288,8 @@ void Reservations::handle_decision(const PendingRequest& pending, proto::CommitR
     }
     for (const Token wounded_token : wounded_tokens) end_reservation(wounded_token, now);
   }
-  if (reply.has_conflict_range() && try_reserve_reads(pending, reply.conflict_range(), now)) {
+  if (reply.has_conflict_range() && !try_fail_run(request, reply) &&
+      try_reserve_reads(pending, reply.conflict_range(), now)) {
     reply.set_is_reserved(true);
   } else if (request.is_pipelined && reply.error().code() == std::to_underlying(ErrorCode::aborted)) {
     // It was sent before the conflict of its predecessor, which may have reserved with the same token.
@@ -310,6 +346,8 @@ bool Reservations::try_reserve_reads(const PendingRequest& pending, const proto:
   const Duration max_duration =
       std::clamp<Duration>(milliseconds(request.call_timeout_ms), kMaxDuration, kMaxLongDuration);
   reservation.expiry_time = now + std::min<Duration>(milliseconds(request.reservation_ms), max_duration);
+  const Duration attempt_duration = estimate_attempt_duration(request);
+  reservation.attempt_end_time = attempt_duration < kMinCooledDuration ? Instant() : now + attempt_duration;
   reservation.origin = pending.origin;
   reservation.is_long = reservation.expiry_time > now + kMaxDuration;
   update_timer(reservation);

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/range_index.h"
+#include "leader/leader_options.h"
 #include "leader/pipeline/ascending_reads.h"
 #include "leader/pipeline/overlap_filter.h"
 #include "leader/pipeline/pending_request.h"
@@ -23,6 +24,10 @@ namespace tillerkv {
 // Prevents starvation by wound-wait. A commit that requests a reservation and conflicts reserves its reads until its
 // next attempt is decided. Runs are ordered by their start times: a commit is held while an older run reserves a key
 // that it writes, and it ends the reservations that it overwrites. It is never held beyond its own deadline.
+//
+// A reservation has a budget. Each commit that it holds is charged at once with the time until the owner's attempt
+// should end, so a slow function that reads busy keys fails before it has delayed many. See
+// journal/reservation-budget.md.
 //
 // A commit that owns no reservation counts as the youngest until it has been held once.
 // A held commit also holds its session's later commits, which would otherwise land first and abort it. A commit is only
@@ -56,7 +61,9 @@ class Reservations {
   };
 
   // Released requests are inserted at the front of `queue`.
-  explicit Reservations(std::deque<PendingRequest>& queue) : queue_(queue) {}
+  explicit Reservations(std::deque<PendingRequest>& queue,
+                        Duration delay_budget = LeaderOptions().reservation_delay_budget)
+      : queue_(queue), delay_budget_(delay_budget) {}
 
   bool is_empty() const { return reservations_.empty() && refused_commits_.is_empty(); }
   // Versionstamped keys are compared as if they were committed at `version`.
@@ -75,6 +82,7 @@ class Reservations {
   std::optional<Instant> expire_reservations(Instant now);
 
   std::uint64_t get_grant_count() const { return grant_count_; }
+  std::uint64_t get_exhausted_count() const { return exhausted_count_; }
 
  private:
   using Token = std::uint64_t;
@@ -100,6 +108,8 @@ class Reservations {
     std::vector<PendingRequest> held_requests;
     // Set in a cooldown, which has no owner. It holds the requests for reservations of at least this duration.
     std::optional<Duration> min_held_duration;
+    Instant attempt_end_time;  // The estimate of its last grant. Unset for a short attempt, which is not charged.
+    Duration charged_delay{};
     bool is_long = false;  // Its last grant exceeds kMaxDuration.
     OriginId origin = 0;   // Of its last grant.
   };
@@ -116,6 +126,9 @@ class Reservations {
   void add_range(Reservation& reservation, std::list<ReservedRange>& ranges, KeyRange bounds,
                  std::unique_ptr<const AscendingReads> reads = nullptr);
   void remove_ranges(std::list<ReservedRange>& ranges);
+  // Charges the first hold of `pending`. Beyond the budget, the reservation expires now.
+  void charge_delay(const PendingRequest& pending, Reservation& reservation, Instant now);
+  bool try_fail_run(const RequestView& request, proto::CommitReply& reply);
   bool has_capacity(const PendingRequest& pending) const;
   bool try_refuse_successor(PendingRequest& pending, Instant now);
   void refuse_request(PendingRequest& pending, Duration retry_delay, Instant now);
@@ -126,6 +139,7 @@ class Reservations {
   void end_reservation(Token token, Instant now);
 
   std::deque<PendingRequest>& queue_;
+  Duration delay_budget_;
   std::map<Token, Reservation> reservations_;
   RangeIndex index_;
   OverlapFilter filter_;  // Of the ranges in index_.
@@ -133,6 +147,7 @@ class Reservations {
   std::set<std::pair<std::string_view, Priority>> owner_sessions_;
   // The reservation that holds a session's commits, by client ID.
   absl::flat_hash_map<std::string, Reservation*, ClientIdHash, ClientIdEqual> held_sessions_;
+  std::deque<Token> exhausted_tokens_;  // Of the last reservations that have exceeded their budget.
   std::vector<Refusal> refusals_;
   RefusedCommits refused_commits_;
   std::vector<IndexedRange*> matches_;
@@ -143,6 +158,7 @@ class Reservations {
   std::size_t reserved_bytes_ = 0;
   std::uint64_t range_count_ = 0;
   std::uint64_t grant_count_ = 0;
+  std::uint64_t exhausted_count_ = 0;
 };
 
 }  // namespace tillerkv

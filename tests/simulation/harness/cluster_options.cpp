@@ -76,6 +76,7 @@ void vary_node_options(SimulatedRandom& random, SimulatedNodeOptions& node) {
   vary_value(random, leader.conflict_memory_bytes, 2'000, 1'000'000);
   vary_value(random, leader.conflict_step_duration, 20ns, 5us);
   vary_value(random, leader.min_stepped_read_count, 1, 2);
+  leader.reservation_delay_budget = leader.min_stepped_read_count == 1 ? 10ms : 20s;
   vary_value(random, leader.max_cached_clients, 1, 32);
   vary_value(random, leader.client_preload_delay, 1ms, 5s);
   vary_value(random, leader.max_batches_in_flight, 1, 8);

@@ -1,0 +1,76 @@
+#include "leader/pipeline/fair_queue.h"
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+// About the nanoseconds of any decision.
+constexpr std::int64_t kMinCost = 256;
+constexpr std::size_t kMaxSharingCount = 256;
+
+}  // namespace
+
+void FairQueue::start_batch(Instant now, std::int64_t available_bytes) {
+  ++batch_number_;
+  now_ = now;
+  available_bytes_ = available_bytes;
+  is_blocked_ = waits_for_log_ = waits_for_time_ = false;
+  for (SmallCommit& commit : small_commits_) commit.time = std::min(commit.time, now);
+}
+
+bool FairQueue::has_competitor(const ConnectionKey& connection) const {
+  return small_commits_[small_commits_[0].connection == connection ? 1 : 0].time + kProtectionDuration > now_;
+}
+
+void FairQueue::hold_request(PendingRequest&& pending) {
+  const auto [entry, is_new] = connections_.try_emplace(get_connection(pending));
+  if (is_new) turns_.push_back(entry->first);
+  // A long wait would retain the blocks of other connections' requests.
+  if (entry->second.requests.size() >= kMaxSharingCount) pending.unshare_storage();
+  entry->second.requests.push_back(std::move(pending));
+}
+
+void FairQueue::take_turns() {
+  for (std::size_t waiting_count = 0; !turns_.empty() && output_.size() < kMinOutputCount;) {
+    if (waiting_count == turns_.size()) {
+      is_blocked_ = true;
+      return;
+    }
+    const auto entry = connections_.find(turns_.front());
+    turns_.pop_front();
+    waiting_count = take_turn(entry->first, entry->second) ? 0 : waiting_count + 1;
+    entry->second.requests.empty() ? connections_.erase(entry) : turns_.push_back(entry->first);
+  }
+}
+
+bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
+  const bool is_limited = has_competitor(key);
+  const auto is_expensive = [](const PendingRequest& pending) { return pending.write_work * 1ns >= kMinExpensiveWork; };
+  const auto is_early = [&](const PendingRequest& pending) {
+    return is_limited && is_expensive(pending) && now_ < next_expensive_time_;
+  };
+  if (is_early(connection.requests.front())) {
+    count_probe("expensive_request_delayed");
+    waits_for_time_ = true;
+    return false;
+  }
+  if (std::exchange(connection.last_batch_number, batch_number_) == batch_number_ && is_limited &&
+      available_bytes_ <= 0) {
+    count_probe("connection_waits_for_log");
+    waits_for_log_ = true;
+    return false;
+  }
+  connection.balance = std::min<std::int64_t>(connection.balance, 0) + kTurnCost;
+  for (auto& requests = connection.requests; connection.balance > 0 && !requests.empty() && !is_early(requests.front());
+       requests.pop_front()) {
+    PendingRequest& pending = requests.front();
+    if (is_expensive(pending)) next_expensive_time_ = now_ + pending.write_work * 1ns * kExpensiveShareDivisor;
+    connection.balance -= std::max(compute_cost(pending), kMinCost);
+    available_bytes_ -= pending.byte_count;
+    output_.push_back(std::move(pending));
+  }
+  return true;
+}
+
+}  // namespace tillerkv
