@@ -16,11 +16,18 @@ constexpr int kMaxReportedPinCount = 16;
 bool VersionRetention::Pin::is_open(Instant now) const { return now - renewal_time < 3 * kPinRenewalInterval; }
 
 VersionRetention::VersionRetention(const ShardOptions& options)
-    : pin_duration_(options.pin_duration), timeline_(options.version_retention) {}
+    : pin_duration_(options.pin_duration),
+      timeline_(options.version_retention),
+      copy_timeline_(options.version_retention * 5 / 6) {}
 
 Version VersionRetention::get_retention_version() const {
   const std::lock_guard lock(mutex_);
   return std::max({timeline_.get_oldest_retained_version(), get_gc_watermark(), kGenesisPoint.version});
+}
+
+Version VersionRetention::get_copy_start_version() const {
+  const std::lock_guard lock(mutex_);
+  return copy_timeline_.get_oldest_retained_version();
 }
 
 std::optional<Version> VersionRetention::find_oldest_pin() const {
@@ -105,6 +112,7 @@ void VersionRetention::add_header(const RecordHeader& header) {
   const std::uint64_t expiry_time_ms = header.history_time_ms + to_milliseconds(pin_duration_);
   if (!coverage_time_ms_) coverage_time_ms_ = header.index == kGenesisPoint.index ? 0 : expiry_time_ms;
   timeline_.add_version(header.last_version, header.history_time_ms);
+  copy_timeline_.add_version(header.last_version, header.history_time_ms);
   if (header.gc_state.watermark > gc_watermark_) gc_watermark_ = header.gc_state.watermark;
   if (const Version version = header.gc_state.pinned_version; version != 0) {
     while (!logged_pins_.empty() && logged_pins_.back().version >= version) logged_pins_.pop_back();

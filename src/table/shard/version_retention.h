@@ -29,6 +29,9 @@ class VersionRetention {
   Version get_gc_watermark() const { return gc_watermark_; }
   // The first version of the retention period, or the GC watermark if that is higher.
   Version get_retention_version() const;
+  // The oldest version that stays in the retention period for a sixth of that period. A copy starts there, because on a
+  // nearly full disk nothing keeps an expired version.
+  Version get_copy_start_version() const;
   // The oldest version that may have an unexpired pin.
   std::optional<Version> find_oldest_pin() const;
   // The transaction_too_old error for a `version` below the GC watermark.
@@ -77,6 +80,7 @@ class VersionRetention {
   alignas(64) std::atomic<Version> gc_watermark_ = 0;
   alignas(64) mutable std::mutex mutex_;
   VersionTimeline timeline_;
+  VersionTimeline copy_timeline_;
   RecordHeader last_header_;
   // The history time at which the pins of all records that this process has not seen will have expired.
   std::optional<std::uint64_t> coverage_time_ms_;

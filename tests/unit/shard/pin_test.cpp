@@ -61,7 +61,7 @@ class PinTest : public testing::Test {
 };
 
 TEST_F(PinTest, SnapshotsSurviveRebuildOfEveryReplica) {
-  for (int index = 0; index < 3; ++index) open_snapshot();
+  for (int index = 0; index < 16; ++index) open_snapshot();
   for (const char name : {'a', 'b', 'c'}) {
     cluster.stop_server(name);
     cluster.get_server(name).disk = {};
@@ -69,9 +69,11 @@ TEST_F(PinTest, SnapshotsSurviveRebuildOfEveryReplica) {
     cluster.log.trim_through(cluster.log.get_point().index);
     cluster.start_server(name);
     wait_for_copy(name);
+    cluster.run_commits(5s);
+    // Only the first rebuild has found two replicas with the history.
+    EXPECT_TRUE(cluster.read_direct('a', request_keys({"k001"}, snapshots.back())).lacks_version());
+    for (const char holder : {'b', 'c'}) expect_snapshots(holder);
   }
-  cluster.run_commits(5s);
-  for (const char name : {'a', 'b', 'c'}) expect_snapshots(name);
 }
 
 TEST(UnpinnedVersionTest, SurvivesRebuildOfEveryReplica) {
@@ -86,7 +88,8 @@ TEST(UnpinnedVersionTest, SurvivesRebuildOfEveryReplica) {
     cluster.start_server(name);
     ASSERT_TRUE(cluster.wait_until_durable(name));
   }
-  for (const char name : {'a', 'b', 'c'}) {
+  EXPECT_TRUE(cluster.read_direct('a', request_keys({"k000", "k299"}, version)).lacks_version());
+  for (const char name : {'b', 'c'}) {
     EXPECT_FALSE(cluster.read_direct(name, request_keys({"k000", "k299"}, version)).has_error());
   }
 }
@@ -134,6 +137,7 @@ TEST_F(PinTest, SnapshotsBeforeAndInsideLogGapSurviveRecopy) {
   cluster.stop_server('a');
   open_snapshot();
   cluster.run_commits(3s);
+  cluster.discard_history('b');
   cluster.log.trim_through(cluster.log.get_point().index);
   cluster.start_server('a');
   wait_for_copy('a');
@@ -145,6 +149,7 @@ TEST_F(PinTest, SnapshotsSurviveMoveAwayAndBackAndRestart) {
   cluster.change_shards({{"", "abc"}, {"k100", "bc"}});
   open_snapshot();
   cluster.run_commits(3s);
+  cluster.discard_history('b');
   cluster.change_shards({{"", "abc"}, {"k100", "bc", "a"}});
   wait_for_copy('a');
   cluster.stop_server('a');

@@ -660,7 +660,7 @@ class FileCopyTest : public RangeRepairTest {
 TEST_P(FileCopyTest, CopiesRowsOnceWithHistoryAndLeavesNoStagedFile) {
   cluster.expire_history();
   const Version version = cluster.commit_rows(10, "new") - 1;
-  cluster.scheduler.run_for(2s);
+  cluster.scheduler.run_for(1500ms);
   restart_server('d', [](MemoryRowState& disk) { append_row(disk.staged_files["copy-old"], "k", "v"); });
   int failure_count = 0;
   cluster.get_server('d').inject_error = [&](RowStoreOperation operation) -> Result<void> {

@@ -1,6 +1,5 @@
 // Which snapshots a copy holds, and what they cost its source.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -491,8 +490,7 @@ TEST_P(ReadAcrossCopiesTest, ServesVersionThatEachReplicaLacksForOtherKeys) {
 
 INSTANTIATE_TEST_SUITE_P(Merges, ReadAcrossCopiesTest, testing::Bool());
 
-// Expected to fail: a copy starts at the oldest pinned version, and is durable only with all later writes.
-TEST(SnapshotRebuildTest, ExpectedFailureCopiesNewestRowsBeforePinnedHistory) {
+TEST(SnapshotRebuildTest, CopiesNewestRowsBeforePinnedHistory) {
   constexpr std::size_t kValueBytes = 1000;
   ShardOptions options = get_test_options();
   options.pin_duration = 60s;
@@ -505,7 +503,25 @@ TEST(SnapshotRebuildTest, ExpectedFailureCopiesNewestRowsBeforePinnedHistory) {
   cluster.stop_server('c');
   cluster.change_shards({{"", "abc", "d"}});
   ASSERT_TRUE(cluster.wait_until_durable('d'));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster.get_server('d').status.copied_bytes(), 100 * kValueBytes), "copied_bytes");
+  EXPECT_LT(cluster.get_server('d').status.copied_bytes(), 2 * kValueBytes);
+  EXPECT_TRUE(cluster.read_direct('d', request_keys({"k000"}, version)).lacks_version());
+  EXPECT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
+}
+
+// On a nearly full disk a server gives up every expired version, also one that a copy holds.
+TEST(NearlyFullDiskTest, MoveStartsAtVersionThatOutlastsItsTransfer) {
+  ShardOptions options = get_test_options();
+  options.version_retention = 6s;
+  options.copy_rows_per_second = 600;
+  options.min_copy_file_bytes = 1;
+  ShardCluster cluster({{"", "abc"}}, options);
+  for (const char name : {'a', 'b', 'c', 'd'}) cluster.get_server(name).pin_usage = {.min_version = ~Version{0}};
+  cluster.commit_rows(300, "value");
+  cluster.run_commits(3 * options.version_retention);
+  cluster.change_shards({{"", "abc", "d"}});
+  cluster.run_commits(3s);
+  ASSERT_TRUE(cluster.is_durable('d'));
+  EXPECT_TRUE(cluster.get_server('d').status.shards(0).has_full_history());
 }
 
 }  // namespace

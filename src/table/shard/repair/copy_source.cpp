@@ -144,11 +144,11 @@ void CopySource::serve_requests() {
   requests_.erase(entry);
 }
 
-// A VERSION request needs the versions below its last_version, if it has one, only for pins.
+// A VERSION request needs the versions below its last_version, and those that expire soon, only for pins.
 Version CopySource::find_oldest_needed_version(const proto::CopyRequest& request) const {
-  const Version pinned_version = state_.retention.find_oldest_pin().value_or(request.last_version());
-  return std::max(
-      {request.version(), state_.retention.get_gc_watermark(), std::min(pinned_version, request.last_version())});
+  const Version unpinned_version = std::max(request.last_version(), state_.retention.get_copy_start_version());
+  const Version pinned_version = state_.retention.find_oldest_pin().value_or(unpinned_version);
+  return std::max({request.version(), state_.retention.get_gc_watermark(), std::min(pinned_version, unpinned_version)});
 }
 
 Result<proto::CopyReply> CopySource::execute_request(const proto::CopyRequest& request) {

@@ -77,8 +77,7 @@ std::optional<RangeCopier::Job> RangeCopier::find_next_job() {
     if (missing && std::ranges::none_of(jobs_, [&](const Job& job) {
           return job.remaining.begin < missing->end && missing->begin < job.remaining.end;
         })) {
-      return Job{*missing, missing->begin, directory_.get_commit_point().index,
-                 contains_name(shard.incoming(), name) ? RangeTransfer::History::all : RangeTransfer::History::replica};
+      return Job{*missing, missing->begin, directory_.get_commit_point().index};
     }
   }
   return std::nullopt;
@@ -149,8 +148,9 @@ void RangeCopier::start_step(Job& job) {
                                    std::bind_front(&RangeCopier::handle_step_end, this),
                                    handlers_.handle_write_error};
     // Otherwise a part that this server has dropped would exclude the older versions from the whole transfer.
-    job.transfer = std::make_shared<RangeTransfer>(
-        std::move(context), writer_->get_layout().past.find_uniform_prefix(job.remaining), job.begin, job.history);
+    job.transfer = std::make_shared<RangeTransfer>(std::move(context),
+                                                   writer_->get_layout().past.find_uniform_prefix(job.remaining),
+                                                   job.begin, job.is_history_unreadable);
   }
   std::shared_ptr(job.transfer)->start_step();
 }
@@ -177,7 +177,7 @@ void RangeCopier::handle_step_end(RangeTransfer& transfer, std::size_t bytes, st
                 transfer.get_failure().message);
     job->remaining =
         writer_->get_layout().available.find_missing(job->remaining.begin, job->remaining.end).value_or(job->remaining);
-    job->history = RangeTransfer::History::none;
+    job->is_history_unreadable = true;
     return job->transfer.reset();
   }
   if (transfer.get_state() == RangeTransfer::State::failed) {

@@ -39,7 +39,7 @@ class RangeCopier {
     std::string begin;
     // The commit index at its start. The sources may have no version as old as the applied one before that.
     std::uint64_t start_index = 0;
-    RangeTransfer::History history{};
+    bool is_history_unreadable = false;
     std::shared_ptr<RangeTransfer> transfer;
     Duration charged_cost{};  // What the running step added to next_step_time_.
     // Set after a failure. Until then the job occupies its slot; then another range may take it.

@@ -17,11 +17,11 @@ constexpr std::uint64_t kBucketFanOut = std::uint64_t{1} << PageDigests::kBitsPe
 
 }  // namespace
 
-RangeTransfer::RangeTransfer(Context context, KeyRange range, std::string merge_begin, History history)
+RangeTransfer::RangeTransfer(Context context, KeyRange range, std::string merge_begin, bool is_history_unreadable)
     : context_(std::move(context)),
       range_(std::move(range)),
       merge_begin_(std::move(merge_begin)),
-      history_(history),
+      is_history_unreadable_(is_history_unreadable),
       next_key_(range_.begin) {}
 
 void RangeTransfer::start_step() {
@@ -33,7 +33,7 @@ void RangeTransfer::start_step() {
 }
 
 bool RangeTransfer::has_found_unreadable_history() const {
-  return history_ != History::none && phase_ != Phase::start &&
+  return history_ != CopiedHistory::none && phase_ != Phase::start &&
          (failure_.code == ErrorCode::corruption || failure_.code == ErrorCode::transaction_too_old ||
           (failure_.code == ErrorCode::timeout && answered_kind_ != request_.kind()));
 }
@@ -54,35 +54,17 @@ void RangeTransfer::handle_local_page(Result<RowPage>& page) {
   is_distrusted_ = context_.writer.get_layout().distrusted.overlaps_range(range_);
   if (!page->rows.empty() || is_distrusted_)
     local_page_ = std::make_unique<PageDigests>(std::move(*page), digest_seed_);
-  local_page_&& history_ == History::replica ? check_other_holders(0, 0) : query_source(0);
+  if (is_history_unreadable_) return query_source(0);
+  select_copied_history(context_.peers, *context_.writer.get_layout().topology, range_.begin,
+                        context_.writer.get_server_name(), bind_weakly(this, &RangeTransfer::handle_history_selection));
 }
 
-// Decides whether a comparison may omit the unpinned history. It may if two other replicas hold that for the whole
-// shard. It also does while one is silent, because the newest rows then lack redundancy.
-void RangeTransfer::check_other_holders(std::size_t source_index, int holder_count) {
-  if (source_index == sources_.size()) return query_source(0);
-  const auto is_avoided = [this](const std::string& name) { return context_.peers.is_avoided(name); };
-  omits_history_ = std::ranges::any_of(sources_, is_avoided);
-  if (omits_history_) return query_source(0);
-  const proto::Topology& topology = *context_.writer.get_layout().topology;
-  const KeyRange shard = get_shard_range(topology, find_shard_index(topology, range_.begin));
-  Request request = create_request(Request::VERSION);
-  request.set_begin(shard.begin);
-  request.set_end(shard.end);
-  request.set_version(context_.state.retention.get_retention_version());
-  context_.peers.send_request(sources_[source_index], std::move(request),
-                              bind_weakly(this, &RangeTransfer::handle_holder, source_index, holder_count, shard.end));
-}
-
-void RangeTransfer::handle_holder(std::size_t source_index, int holder_count, const std::string& shard_end,
-                                  Result<proto::CopyReply>& reply) {
-  if (reply && !reply->lacks_history() && reply->end() == shard_end) ++holder_count;
-  omits_history_ = holder_count == 2 || context_.peers.is_avoided(sources_[source_index]);
+void RangeTransfer::handle_history_selection(CopiedHistory history) {
+  history_ = history;
+  if (history == CopiedHistory::none) count_probe("copy_of_newest_rows");
   // A source that has just timed out must not be asked first again.
-  if (omits_history_) {
-    std::ranges::stable_partition(sources_, [this](const auto& name) { return !context_.peers.is_avoided(name); });
-  }
-  omits_history_ ? query_source(0) : check_other_holders(source_index + 1, holder_count);
+  std::ranges::stable_partition(sources_, [this](const auto& name) { return !context_.peers.is_avoided(name); });
+  query_source(0);
 }
 
 // A source that is behind the log offers old versions, but cannot supply their changes. So one that has failed recently
@@ -102,8 +84,8 @@ void RangeTransfer::handle_lag_check(std::size_t source_index, Result<proto::Cop
 void RangeTransfer::request_version(std::size_t source_index) {
   const Version applied_version = context_.writer.get_position().point.version;
   Request request = create_request(Request::VERSION);
-  request.set_version(history_ == History::none ? applied_version : context_.writer.get_min_copy_version(range_));
-  if (omits_history_) request.set_last_version(applied_version);
+  request.set_version(history_ == CopiedHistory::none ? applied_version : context_.writer.get_min_copy_version(range_));
+  if (history_ == CopiedHistory::pinned) request.set_last_version(applied_version);
   context_.peers.send_request(sources_[source_index], std::move(request),
                               bind_weakly(this, &RangeTransfer::handle_version, source_index));
 }
@@ -119,7 +101,7 @@ void RangeTransfer::handle_version(std::size_t source_index, Result<proto::CopyR
   }
   if (!offer_) return fail_transfer(reply.error());
   const auto may_return = [this](const std::string& name) { return context_.peers.may_return_soon(name); };
-  if (offer_->lacks_history() && history_ != History::none && std::ranges::any_of(sources_, may_return)) {
+  if (offer_->lacks_history() && history_ != CopiedHistory::none && std::ranges::any_of(sources_, may_return)) {
     return fail_transfer(format_error(ErrorCode::unavailable, "no source that has replied holds the versions below {}",
                                       offer_->version()));
   }
@@ -146,8 +128,7 @@ Result<void> RangeTransfer::handle_rows(proto::CopyReply& reply) {
   next_key_ = reply.end();
   row_bytes_ += reply.rows().size();
   // On a nearly full disk, no hold keeps the base version beyond the retention period.
-  const Duration max_duration =
-      history_ == History::none ? std::min(kMaxRowsDuration, context_.options.version_retention / 2) : kMaxRowsDuration;
+  const Duration max_duration = std::min(kMaxRowsDuration, context_.options.version_retention / 2);
   if (next_key_ < range_.end && row_bytes_ < kMaxRowBytes && context_.loop.get_time() < start_time_ + max_duration) {
     end_step(State::ready);
     return {};

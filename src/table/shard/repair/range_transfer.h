@@ -1,6 +1,6 @@
 #pragma once
 
-#include "table/shard/repair/peer_client.h"
+#include "table/shard/repair/history_selection.h"
 #include "table/shard/repair/row_page.h"
 #include "table/shard/repair/store_worker.h"
 #include "table/shard/shard_writer.h"
@@ -28,12 +28,8 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   };
   enum class State { ready, busy, complete, failed };
 
-  // Which versions before the applied one are copied. A few outdated rows can have a history of any size, so with
-  // `replica` only pins extend a comparison into the past, unless that would leave one replica with the history.
-  enum class History { all, replica, none };
-
-  // The result joins the available keys from `merge_begin` on.
-  RangeTransfer(Context context, KeyRange range, std::string merge_begin, History history);
+  // The result joins the available keys from `merge_begin` on. With `is_history_unreadable`, it has no old version.
+  RangeTransfer(Context context, KeyRange range, std::string merge_begin, bool is_history_unreadable);
 
   State get_state() const { return state_; }
   // Requires: State::failed.
@@ -53,9 +49,7 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   using ReplyHandler = Result<void> (RangeTransfer::*)(proto::CopyReply&);
 
   void handle_local_page(Result<RowPage>& page);
-  void check_other_holders(std::size_t source_index, int holder_count);
-  void handle_holder(std::size_t source_index, int holder_count, const std::string& shard_end,
-                     Result<proto::CopyReply>& reply);
+  void handle_history_selection(CopiedHistory history);
   void query_source(std::size_t source_index);
   void handle_lag_check(std::size_t source_index, Result<proto::CopyReply>& reply);
   void request_version(std::size_t source_index);
@@ -83,7 +77,7 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   Context context_;
   KeyRange range_;
   const std::string merge_begin_;
-  const History history_;
+  const bool is_history_unreadable_;
   const Instant start_time_ = context_.loop.get_time();
   const std::uint64_t digest_seed_ = context_.loop.draw_random();
   State state_ = State::ready;
@@ -95,7 +89,7 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   std::optional<proto::CopyReply> offer_;                  // The best reply to the VERSION requests.
   std::unique_ptr<PageDigests> local_page_;                // Null unless the range has outdated rows.
   bool is_distrusted_ = false;
-  bool omits_history_ = false;  // Except for pins.
+  CopiedHistory history_ = CopiedHistory::none;
   Version base_version_ = 0;
   std::string next_key_;          // Of the current phase.
   Version next_key_version_ = 0;  // The writes to next_key_ through this version are stored.

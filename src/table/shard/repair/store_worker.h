@@ -34,7 +34,7 @@ class StoreWorker {
 // Returns a callback that calls `method` of `object` with `arguments` and its own argument, unless `object` is gone.
 template <typename Object>
 auto bind_weakly(Object* object, auto method, auto... arguments) {
-  return [weak_object = object->weak_from_this(), method, arguments...](auto& result) {
+  return [weak_object = object->weak_from_this(), method, arguments...](auto&& result) {
     if (const auto locked = weak_object.lock()) std::invoke(method, *locked, arguments..., result);
   };
 }
