@@ -25,7 +25,7 @@ LeaseHost::LeaseHost(Host& host, EventLoop& loop, const Identity& identity, cons
               .handle_request = std::bind_front(&LeaseHost::handle_request, this)}),
       announcer_(loop, identity.address, options, store.get_node_registry(), store.get_lease().get_view(), candidacy_,
                  peers_),
-      health_(loop, host.create_loop("delay-meter"), identity, options, store, candidacy_, peers_),
+      health_(host, loop, identity, options, store, candidacy_, peers_),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       shutdown_timer_(loop.create_timer([this] { finish_shutdown(); })) {
   tick_timer_->start(kReportInterval);
@@ -85,6 +85,7 @@ void LeaseHost::set_relay_announcement(proto::Announcement announcement) {
     health_.record_handover(create_failed_reach_handover(store_.get_log_reader().get_commit_point().epoch));
   }
   announcer_.set_relay_announcement(std::move(announcement));
+  health_.test_link(announcer_.get_relay_announcement());
 }
 
 void LeaseHost::shut_down(Task handle_done) {

@@ -34,9 +34,17 @@ void ChannelServer::broadcast_message(const proto::Message& message) const {
   }
 }
 
-void ChannelServer::send_to_process(std::uint64_t incarnation, const proto::Message& message) const {
+void ChannelServer::send_to_some(absl::FunctionRef<bool(ChannelId, const proto::Hello& peer)> is_eligible,
+                                 const proto::Message& message, std::size_t max_count) const {
+  std::vector<Channel*> channels;
   for (const auto& [id, channel] : channels_) {
-    if (channel->is_open() && channel->get_peer().incarnation() == incarnation) channel->send_message(message);
+    if (channel->is_open() && is_eligible(id, channel->get_peer())) channels.push_back(channel.get());
+  }
+  for (std::size_t index = 0; index < std::min(max_count, channels.size()); ++index) {
+    if (channels.size() > max_count) {
+      std::swap(channels[index], channels[index + loop_.draw_random() % (channels.size() - index)]);
+    }
+    channels[index]->send_message(message);
   }
 }
 

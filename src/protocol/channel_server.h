@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -31,8 +33,9 @@ class ChannelServer {
   void send_message(ChannelId id, const proto::Message& message) const;
   // Sends `message` on every open channel.
   void broadcast_message(const proto::Message& message) const;
-  // Sends `message` on every open channel from the process with `incarnation`.
-  void send_to_process(std::uint64_t incarnation, const proto::Message& message) const;
+  // Sends `message` on the open channels that `is_eligible` accepts, or on `max_count` random ones of them.
+  void send_to_some(absl::FunctionRef<bool(ChannelId, const proto::Hello& peer)> is_eligible,
+                    const proto::Message& message, std::size_t max_count = SIZE_MAX) const;
 
  private:
   void accept_connection(std::unique_ptr<Connection> connection);

@@ -76,7 +76,7 @@ void FailureDetector::record_arrival() {
   probe_reply_count_ = 0;
   if (probe_ && probe_->is_measured) probe_.reset();
   arrival_time_ = now;
-  if (!check_timer_->is_pending()) schedule_check(now, now);
+  if (std::exchange(references_, std::nullopt) || !check_timer_->is_pending()) schedule_check(now, now);
   if (std::exchange(is_suspected_, false)) handlers_.handle_change();
 }
 
@@ -122,6 +122,7 @@ void FailureDetector::record_silence(Duration silence, bool was_suspected, Insta
 void FailureDetector::stop_monitoring() {
   if (is_suspected_) earlier_peer_ = {probe_->id, get_silence_start()};
   probe_.reset();
+  references_.reset();
   is_suspected_ = false;
   check_timer_->cancel();
 }
@@ -129,6 +130,24 @@ void FailureDetector::stop_monitoring() {
 void FailureDetector::schedule_check(Instant time, Instant now) {
   check_time_ = std::max(time, now);
   check_timer_->start(check_time_ - now);
+}
+
+// Most probes are answered within a part of the timeout, and need no reference.
+void FailureDetector::probe_references(Duration timeout, Instant now) {
+  const Instant send_time = references_ ? references_->next_send_time : get_silence_start() + timeout / 2;
+  if (now < send_time) return schedule_check(send_time, now);
+  if (!references_) references_ = {.first_send_time = now};
+  // The chosen references may have failed together with the peer.
+  references_->next_send_time = now + std::max(timeout / 2, now - references_->first_send_time);
+  schedule_check(references_->next_send_time, now);
+  handlers_.send_reference_probe(probe_->id);
+}
+
+void FailureDetector::record_reference_reply(std::uint64_t id) {
+  if (!references_ || references_->deadline || probe_->id != id) return;
+  const Instant now = loop_.get_time();
+  references_->deadline = now + (now - references_->first_send_time);
+  if (!was_paused(now)) schedule_check(now, now);
 }
 
 void FailureDetector::check_peer() {
@@ -147,7 +166,9 @@ void FailureDetector::check_peer() {
     // Whatever stopped this process may have stopped the peer or the network too, for up to twice as long.
     wait_start_ = std::max(wait_start_, now + std::min(pause, options_.max_timeout) - timeout / 2);
   }
-  const Instant deadline = get_silence_start() + timeout;
+  const std::optional<Instant> reference_deadline = references_ ? references_->deadline : std::nullopt;
+  if (handlers_.send_reference_probe && !reference_deadline) return probe_references(timeout, now);
+  const Instant deadline = std::max(get_silence_start() + timeout, reference_deadline.value_or(now));
   if (now < deadline) return schedule_check(deadline, now);
   if (handlers_.is_receiving && handlers_.is_receiving()) return record_arrival();
   count_probe("peer_suspected");

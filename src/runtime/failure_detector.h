@@ -35,6 +35,9 @@ class FailureDetector {
     std::function<Duration()> get_fixed_cost;
     // Optional. If set, the peer is monitored and probed only from a record_request until this returns false.
     std::function<bool()> owes_reply;
+    // Optional. Sends a request with `id` to some other processes. If set, the peer is suspected only once one of them
+    // has answered clearly faster: a delay that they share has its cause in this machine or its link.
+    std::function<void(std::uint64_t id)> send_reference_probe;
   };
 
   FailureDetector(EventLoop& loop, const Options& options, Handlers handlers);
@@ -53,6 +56,8 @@ class FailureDetector {
   void record_probe_reply(std::uint64_t id);
   // The same for a peer whose reply does not show that it works. Only record_arrival then prevents the suspicion.
   void record_round_trip(std::uint64_t id);
+  // Reports the reply to a send_reference_probe.
+  void record_reference_reply(std::uint64_t id);
   // Ends any suspicion without handle_change, and forgets the peer but not the measurements.
   void stop_monitoring();
 
@@ -68,6 +73,13 @@ class FailureDetector {
     bool is_measured = false;  // By record_round_trip.
   };
 
+  // The reference probes of the present silence.
+  struct References {
+    Instant first_send_time;
+    Instant next_send_time;
+    std::optional<Instant> deadline;  // By then the peer has had twice as long as a reference needed.
+  };
+
   // A suspected peer that has been replaced. Its late reply shows that the suspicion was wrong.
   struct EarlierPeer {
     std::uint64_t probe_id;
@@ -78,6 +90,7 @@ class FailureDetector {
   bool was_paused(Instant now) const;
   Duration get_probe_delay(Duration timeout) const;
   void check_peer();
+  void probe_references(Duration timeout, Instant now);
   void schedule_check(Instant time, Instant now);
   void record_silence(Duration silence, bool was_suspected, Instant now);
 
@@ -94,6 +107,7 @@ class FailureDetector {
   Instant last_probe_time_;
   Instant wait_start_;  // An earlier silence does not count: the peer was not probed, or this process did not run.
   std::optional<Probe> probe_;  // At most one is unanswered, so that one silence gives one sample.
+  std::optional<References> references_;
   std::optional<EarlierPeer> earlier_peer_;
 
   std::array<Duration, 9> round_trips_{};

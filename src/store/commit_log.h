@@ -55,7 +55,7 @@ class FencedLog {
   virtual std::uint64_t confirm_lease() = 0;
   // Publishes LeaseView::standbys to all nodes. The list need not be durable.
   virtual void set_standbys(std::vector<std::string> addresses) = 0;
-  // Optional: how late this machine usually runs a thread, which the store should not mistake for a failure.
+  // Optional: how late this machine and its backlog make the holder, which the store should not mistake for a failure.
   virtual void set_scheduling_delay(Duration /*delay*/) {}
 
   // The remaining methods are for flow control. The defaults suit a store that applies a batch when it commits it.

@@ -37,6 +37,7 @@ struct StoreAccess {
   Duration latency{};
   // The last few round trips, including the time behind those appends.
   Duration queued_latency{};
+  std::uint64_t tested_bytes_per_second = 0;  // The rate of a recent successful Lease::test_link, or 0.
 
   bool operator==(const StoreAccess&) const = default;
 };
@@ -67,6 +68,9 @@ class Lease {
   // Calls `handle_change` after each change of the view, and possibly without one. Replaces the previous function.
   virtual void watch_view(std::function<void()> handle_change) = 0;
   virtual StoreAccess measure_access() const = 0;
+  // Tests whether this node can send to the store at this rate. Call it periodically while the result is needed; the
+  // store limits the frequency of its tests. Optional for a store that measures no latency.
+  virtual void test_link(std::uint64_t /*bytes_per_second*/) {}
 
   // Starts one attempt, which should fail unless the lease is vacant. The store renews an acquired lease while the loop
   // runs. With `is_successor`, the attempt may rely on the view instead of asking again. Returns the requested epoch if

@@ -25,6 +25,7 @@ class Announcer {
   const proto::Announcement& get_relay_announcement() const { return relay_announcement_; }
   void set_relay_announcement(proto::Announcement announcement);
   void set_log_bytes_per_second(std::uint64_t rate) { leader_fields_.set_log_bytes_per_second(rate); }
+  void set_link_test_rate(std::uint64_t rate) { leader_fields_.set_link_test_bytes_per_second(rate); }
   // `successor` is also told when the lease has ended.
   void announce_handover(const std::string& successor, Duration head_start);
 

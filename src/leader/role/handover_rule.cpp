@@ -27,6 +27,8 @@ constexpr std::uint64_t kSlowLatencyRatio = 5;
 // The same for a backlog, and the rate at which another leader would drain it.
 constexpr Duration kLongBacklog = 400ms;
 constexpr double kRateRatio = 1.25;
+// A link test has this multiple of the leader's load, so that its result still counts if that load varies.
+constexpr double kLinkTestRatio = 1.5;
 
 // Of one node with the leader, by one criterion. Absent if they do not differ clearly.
 struct Difference {
@@ -91,20 +93,32 @@ bool is_clearly_longer(std::uint64_t left_us, std::uint64_t right_us) {
   return left_us >= std::max(kSlowLatencyUs, kSlowLatencyRatio * right_us);
 }
 
+// The leader's link is full, although the log has been written faster, and this node has not failed at that.
+bool has_slower_link(const LeaderHealth& leader, const proto::PeerReport& node) {
+  return is_clearly_longer(leader.report.queued_store_latency_us(), node.store_latency_us()) &&
+         kRateRatio * leader.bytes_per_second < leader.peak_bytes_per_second &&
+         node.handover().criterion() != Handover::DELAY;
+}
+
+bool has_longer_latency(const LeaderHealth& leader, const proto::PeerReport& node) {
+  return node.store_latency_us() != 0 && is_clearly_longer(get_latency_us(leader.report), get_latency_us(node));
+}
+
+// A slow leader still validates the open transactions, which a successor without their history would all abort.
+bool has_conflict_history(const LeaderHealth& leader, const proto::PeerReport& node) {
+  return node.has_conflict_floor() && node.conflict_floor() <= leader.required_floor && !node.is_lagging();
+}
+
 Comparison compare_delay(const LeaderHealth& leader, const proto::PeerReport* node, const Handover& previous) {
   // The transfer of the adopted records delays the pings of every leader, and each handover starts it again.
   if (leader.is_completing_takeover && previous.criterion() == Handover::DELAY) return std::nullopt;
-  if (!node || !node->has_conflict_floor() || node->is_lagging()) return std::nullopt;
-  // The leader's link is full, although the log has been written faster, and this node has not failed at that.
-  if (is_clearly_longer(leader.report.queued_store_latency_us(), node->queued_store_latency_us()) &&
-      static_cast<double>(leader.held_count) > leader.replies_per_second * to_seconds(kLongBacklog) &&
-      kRateRatio * leader.bytes_per_second < leader.peak_bytes_per_second &&
-      node->handover().criterion() != Handover::DELAY) {
+  if (!node || !has_conflict_history(leader, *node)) return std::nullopt;
+  if (static_cast<double>(node->tested_bytes_per_second()) < kRateRatio * leader.link_load) return std::nullopt;
+  if (has_slower_link(leader, *node) && leader.estimate_backlog(kLongBacklog) == kLongBacklog) {
     return make_advantage(kUrgent);
   }
-  if (node->store_latency_us() == 0 || !is_clearly_longer(get_latency_us(leader.report), get_latency_us(*node)))
-    return std::nullopt;
-  return make_advantage(kMeasured);
+  if (has_longer_latency(leader, *node)) return make_advantage(kMeasured);
+  return std::nullopt;
 }
 
 // Lower is more preferable.
@@ -148,6 +162,26 @@ Advantages find_better_nodes(const LeaderHealth& leader, const PeerReports& repo
 
 }  // namespace
 
+Duration LeaderHealth::estimate_backlog(Duration limit) const {
+  if (held_count == 0) return Duration::zero();
+  if (static_cast<double>(held_count) >= replies_per_second * to_seconds(limit)) return limit;
+  return std::chrono::duration_cast<Duration>(1s * (static_cast<double>(held_count) / replies_per_second));
+}
+
+// The rate rarely changes, because each change is announced to all nodes.
+void HandoverRule::update_link_test(const LeaderHealth& leader, const PeerReports& reports) {
+  const bool seems_slow = std::ranges::any_of(reports, [&](const auto& entry) {
+    const std::optional<proto::PeerReport>& node = entry.second;
+    return node && has_conflict_history(leader, *node) &&
+           (has_slower_link(leader, *node) || has_longer_latency(leader, *node));
+  });
+  if (!seems_slow) {
+    link_test_rate_ = 0;
+  } else if (static_cast<double>(link_test_rate_) < kRateRatio * leader.link_load) {
+    link_test_rate_ = static_cast<std::uint64_t>(kLinkTestRatio * leader.link_load);
+  }
+}
+
 void HandoverRule::adopt_previous_handover(const proto::PeerReport& report) {
   if (!Handover::Criterion_IsValid(report.handover().criterion())) return;
   if (report.handover().epoch() > previous_handover_.epoch()) previous_handover_ = report.handover();
@@ -160,6 +194,7 @@ std::optional<HandoverRule::Decision> HandoverRule::evaluate_nodes(const LeaderH
   for (const auto& [address, report] : reports) {
     if (report) adopt_previous_handover(*report);
   }
+  update_link_test(leader, reports);
   const Advantages advantages = find_better_nodes(leader, reports, standbys, previous_handover_);
   for (Evidence& evidence : evidence_) {
     if (evidence.absent_duration >= kMaxEvidenceGap) evidence.confirmed_duration = {};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/topology.h"
+
 namespace tillerkv {
 namespace {
 
@@ -12,19 +14,21 @@ constexpr int kLatenessSampleCount = 8;
 constexpr std::size_t kProgressSampleCount = 4;
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kHandoverLifetime = 60s;
+// What a machine could have sent in the CPU time of one read or write of a socket. Many small packets can saturate it.
+constexpr std::uint64_t kBytesPerSocketOperation = 2000;
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(EventLoop& loop, EventLoop& idle_loop, const Identity& identity,
-                             const LeaderOptions& options, Store& store, const Candidacy& candidacy,
-                             const PeerService& peers)
-    : loop_(loop),
+HealthMonitor::HealthMonitor(const Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options,
+                             Store& store, const Candidacy& candidacy, const PeerService& peers)
+    : host_(host),
+      loop_(loop),
       identity_(identity),
       options_(options),
       store_(store),
       candidacy_(candidacy),
       peers_(peers),
-      scheduling_delay_(idle_loop) {}
+      scheduling_delay_(loop) {}
 
 void HealthMonitor::take_samples(const proto::Announcement& leader) {
   const Instant now = loop_.get_time();
@@ -37,21 +41,39 @@ void HealthMonitor::take_samples(const proto::Announcement& leader) {
     history_.add_sample(now, store_.get_log_reader().get_commit_point().version, leader.log_bytes_per_second());
   }
   probe_key(leader.unreadable_key());
+  test_link(leader);
+}
+
+void HealthMonitor::test_link(const proto::Announcement& leader) {
+  if (leader.link_test_bytes_per_second() == 0 ||
+      !contains_name(store_.get_lease().get_view().standbys, identity_.address))
+    return;
+  store_.get_lease().test_link(leader.link_test_bytes_per_second());
 }
 
 void HealthMonitor::handle_leadership_change() {
-  second_start_ = {.time = loop_.get_time()};
+  second_start_ = {.time = loop_.get_time(), .traffic = host_.get_traffic()};
   progress_ = {second_start_};
   log_bytes_per_second_ = 0;
+  link_load_ = 0;
+}
+
+double HealthMonitor::compute_link_load(const Progress& start, const Progress& end) {
+  const std::uint64_t bytes = std::max(end.traffic.sent_bytes - start.traffic.sent_bytes,
+                                       end.traffic.received_bytes - start.traffic.received_bytes) +
+                              kBytesPerSocketOperation * (end.traffic.operation_count - start.traffic.operation_count);
+  return static_cast<double>(bytes) / to_seconds(std::max(end.time - start.time, kReportInterval));
 }
 
 void HealthMonitor::sample_progress(const CommitPipeline& pipeline) {
-  const Progress newest{loop_.get_time(), pipeline.get_reply_count(), pipeline.get_committed_bytes()};
+  const Progress newest{loop_.get_time(), pipeline.get_reply_count(), pipeline.get_committed_bytes(),
+                        host_.get_traffic()};
   progress_.push_back(newest);
   if (progress_.size() > kProgressSampleCount) progress_.pop_front();
   if (newest.time - second_start_.time < 1s) return;
   log_bytes_per_second_ = (newest.committed_bytes - second_start_.committed_bytes) * 1000 /
                           to_milliseconds(newest.time - second_start_.time);
+  link_load_ = compute_link_load(second_start_, newest);
   second_start_ = newest;
 }
 
@@ -80,6 +102,7 @@ proto::PeerReport HealthMonitor::create_report() const {
   report.set_endpoint_mask(access.endpoint_mask);
   report.set_store_latency_us(access.latency / 1us);
   report.set_queued_store_latency_us(access.queued_latency / 1us);
+  report.set_tested_bytes_per_second(access.tested_bytes_per_second);
   report.set_scheduling_delay_us(scheduling_delay_.get_delay() / 1us);
   report.set_machine_delay_us(tick_lateness_ / 1us);
   report.set_readable_key(readable_key_);
@@ -103,7 +126,8 @@ LeaderHealth HealthMonitor::measure_leader_health() const {
       .apply_state = candidacy_.get_log()->get_apply_state(),
       .replies_per_second = static_cast<double>(newest.reply_count - oldest.reply_count) / seconds,
       .bytes_per_second = static_cast<double>(newest.committed_bytes - oldest.committed_bytes) / seconds,
-      .peak_bytes_per_second = static_cast<double>(history_.get_peak_bytes_per_second())};
+      .peak_bytes_per_second = static_cast<double>(history_.get_peak_bytes_per_second()),
+      .link_load = std::max(link_load_, compute_link_load(oldest, newest))};
   for (const auto& [id, peer] : peers_.get_peers()) health.held_count += peer.report ? peer.report->held_count() : 0;
   measure_reach(health);
   return health;

@@ -13,12 +13,13 @@ namespace tillerkv {
 // Measures how well this node leads, or would lead. It decides nothing.
 class HealthMonitor {
  public:
-  // `idle_loop` has no other work.
-  HealthMonitor(EventLoop& loop, EventLoop& idle_loop, const Identity& identity, const LeaderOptions& options,
-                Store& store, const Candidacy& candidacy, const PeerService& peers);
+  HealthMonitor(const Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options, Store& store,
+                const Candidacy& candidacy, const PeerService& peers);
 
   // Call once in each kReportInterval. `leader` is the announcement of another node that leads, or empty.
   void take_samples(const proto::Announcement& leader);
+  // Starts the test that `leader` asks for, if this node could succeed it.
+  void test_link(const proto::Announcement& leader);
   void handle_leadership_change();
   void record_handover(const proto::Handover& handover);
 
@@ -35,13 +36,16 @@ class HealthMonitor {
     Instant time;
     std::uint64_t reply_count = 0;
     std::uint64_t committed_bytes = 0;
+    Traffic traffic;
   };
 
+  static double compute_link_load(const Progress& start, const Progress& end);
   void sample_progress(const CommitPipeline& pipeline);
   // Tests whether this node can read a key that the leader cannot.
   void probe_key(const std::string& key);
   void measure_reach(LeaderHealth& health) const;
 
+  const Host& host_;
   EventLoop& loop_;
   const Identity& identity_;
   const LeaderOptions& options_;
@@ -55,6 +59,7 @@ class HealthMonitor {
   std::deque<Progress> progress_;  // Of the last ticks of this lease.
   Progress second_start_;
   std::uint64_t log_bytes_per_second_ = 0;
+  double link_load_ = 0;  // Over the same second.
   ScopedReader reader_{store_.get_row_reader()};
   bool is_probing_ = false;
   std::string readable_key_;

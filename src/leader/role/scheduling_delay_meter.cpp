@@ -6,11 +6,15 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kMeanInterval = 100ms;
+// A thread is busy if it runs for more than one part in this many.
+constexpr int kBusyDivisor = 3;
 
 }  // namespace
 
-SchedulingDelayMeter::SchedulingDelayMeter(EventLoop& idle_loop)
-    : loop_(idle_loop), timer_(idle_loop.create_timer([this] { loop_.post([this] { record_delay(); }); })) {
+SchedulingDelayMeter::SchedulingDelayMeter(EventLoop& loop)
+    : loop_(loop),
+      timer_(loop.create_timer([this] { loop_.post([this] { record_delay(); }); })),
+      sample_time_(loop.get_time()) {
   start_timer();
 }
 
@@ -22,10 +26,16 @@ void SchedulingDelayMeter::start_timer() {
 }
 
 void SchedulingDelayMeter::record_delay() {
-  samples_[sample_count_++ % samples_.size()] = std::max(Duration::zero(), loop_.get_time() - due_time_);
+  const Instant now = loop_.get_time();
+  const Duration cpu_time = loop_.get_cpu_time();
+  const bool is_busy = kBusyDivisor * (cpu_time - cpu_time_) > now - sample_time_;
+  cpu_time_ = cpu_time;
+  sample_time_ = now;
+  samples_[sample_count_++ % samples_.size()] =
+      is_busy ? Duration::zero() : std::max(Duration::zero(), now - due_time_);
   auto sorted = samples_;
   std::ranges::sort(sorted);
-  delay_.store(sorted[sorted.size() / 2], std::memory_order_relaxed);
+  delay_ = sorted[sorted.size() / 2];
   start_timer();
 }
 

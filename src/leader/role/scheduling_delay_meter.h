@@ -1,21 +1,20 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <memory>
 
 #include "runtime/event_loop.h"
 
 namespace tillerkv {
 
-// Measures how late a thread that has no other work completes a timer's iteration. That shows a throttled or
-// oversubscribed machine, and stays low on one whose lease thread is merely busy.
+// Measures how late a thread completes a timer's iteration while it is not busy. That shows a throttled or
+// oversubscribed machine, or a starved thread. A busy thread is late because of its work, so its delay counts as zero.
 class SchedulingDelayMeter {
  public:
-  explicit SchedulingDelayMeter(EventLoop& idle_loop);
+  explicit SchedulingDelayMeter(EventLoop& loop);
 
-  // The median of about two seconds, which one long pause does not move. Thread-safe.
-  Duration get_delay() const { return delay_.load(std::memory_order_relaxed); }
+  // The median of about two seconds, which one long pause does not move.
+  Duration get_delay() const { return delay_; }
 
  private:
   void start_timer();
@@ -24,9 +23,11 @@ class SchedulingDelayMeter {
   EventLoop& loop_;
   std::unique_ptr<Timer> timer_;
   Instant due_time_;
+  Instant sample_time_;
+  Duration cpu_time_{};  // At sample_time_.
   std::array<Duration, 21> samples_{};
   std::size_t sample_count_ = 0;
-  std::atomic<Duration> delay_{};
+  Duration delay_{};
 };
 
 }  // namespace tillerkv

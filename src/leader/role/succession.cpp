@@ -11,6 +11,10 @@ constexpr Duration kHistoryTolerance = 1s;
 // A successor's grants arrive within this multiple of its machine delay.
 constexpr int kDelaysPerElection = 4;
 constexpr Duration kMaxHeadStart = 1s;
+// An overloaded machine stalls more often, and a successor would inherit its backlog, so a fast takeover gains little.
+// The store therefore tolerates the backlog beyond the first of these durations, like a scheduling delay.
+constexpr Duration kUsualBacklog = 50ms;
+constexpr Duration kMaxBacklog = 1s;
 
 // Null unless the node at `address` has reported recently.
 const proto::PeerReport* find_report(const PeerReports& reports, const std::string& address) {
@@ -48,9 +52,12 @@ void Succession::handle_tick() {
   if (candidacy_.is_handing_over()) return;
   const PeerReports reports = peers_.collect_reports();
   update_standbys(reports);
-  candidacy_.get_log()->set_scheduling_delay(health_.get_scheduling_delay());
-  const LeaderHealth health = health_.measure_leader_health();
+  LeaderHealth health = health_.measure_leader_health();
+  health.required_floor = compute_required_floor(options_.conflict_retention);
+  const Duration excess_backlog = std::max(health.estimate_backlog(kMaxBacklog) - kUsualBacklog, Duration::zero());
+  candidacy_.get_log()->set_scheduling_delay(health_.get_scheduling_delay() + excess_backlog);
   const auto decision = rule_.evaluate_nodes(health, reports, selector_.get_standbys());
+  announcer_.set_link_test_rate(rule_.get_link_test_rate());
   if (!decision) return;
   count_handover(decision->handover.criterion());
   LOG_WARNING("{} would lead better than this node, which {}", decision->successor,

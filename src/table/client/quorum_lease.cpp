@@ -83,6 +83,7 @@ void QuorumLease::update_view() {
 
 StoreAccess QuorumLease::measure_access() const {
   StoreAccess access = access_;
+  access.tested_bytes_per_second = link_tester_.get_tested_rate();
   if (probe_) {
     access.latency = probe_->get_latency();
     access.queued_latency = probe_->get_queued_latency();
@@ -204,6 +205,7 @@ Result<void> QuorumLease::handle_message(const std::string& name, proto::Message
       return {};
     case proto::Message::kPing:
       if (probe_) probe_->handle_reply(name, message.ping());
+      link_tester_.handle_reply(name, message.ping());
       return {};
     default:
       return reject_message(message);

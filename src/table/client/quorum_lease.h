@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "store/lease.h"
+#include "table/client/lease/link_tester.h"
 #include "table/client/quorum_log.h"
 #include "table/client/quorum_log_reader.h"
 
@@ -19,6 +20,7 @@ class QuorumLease : public Lease {
   const LeaseView& get_view() const override { return view_; }
   void watch_view(std::function<void()> handle_change) override { handle_view_change_ = std::move(handle_change); }
   StoreAccess measure_access() const override;
+  void test_link(std::uint64_t bytes_per_second) override { link_tester_.request_test(bytes_per_second); }
   std::uint64_t acquire_lease(Holder& holder, bool is_successor) override;
   void release_lease(const std::string& successor) override;
   void forward_release(std::uint64_t epoch, const std::string& address, std::uint64_t incarnation) override;
@@ -63,6 +65,7 @@ class QuorumLease : public Lease {
   Duration reply_timeout_ = options_.lease_duration;
   std::uint64_t election_commit_index_ = 0;  // At the start of the last election.
   std::optional<LatencyProbe> probe_;
+  LinkTester link_tester_{loop_, discovery_};
   Holder* holder_ = nullptr;
   // At most one of these two exists.
   std::unique_ptr<Election> election_;

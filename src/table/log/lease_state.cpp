@@ -15,12 +15,18 @@ constexpr std::uint64_t kMinTransferBytes = 4096;
 constexpr int kSyncsPerTakeover = 3;
 // A slow holder hands over by itself, unless it leads for a reason that matters more. A suspicion would ignore that.
 constexpr int kToleratedHolderDelays = 4;
+// After the loss of one zone in three, about 1% of such samples have no living process.
+constexpr std::size_t kReferenceCount = 4;
+// Set in the ID of a reference probe.
+constexpr std::uint64_t kReferenceBit = std::uint64_t{1} << 62;
 
 }  // namespace
 
-LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, const LogOptions& options, Handlers handlers)
+LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, std::uint64_t incarnation,
+                       const LogOptions& options, Handlers handlers)
     : loop_(loop),
       channels_(channels),
+      incarnation_(incarnation),
       min_duration_(options.lease_duration),
       duration_(options.lease_duration),
       handlers_(std::move(handlers)),
@@ -33,7 +39,8 @@ LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, const Log
                      [this] {
                        return kSyncsPerTakeover * handlers_.get_sync_duration() +
                               kToleratedHolderDelays * holder_delay_;
-                     }}) {}
+                     },
+                 .send_reference_probe = std::bind_front(&LeaseState::send_reference_probe, this)}) {}
 
 void LeaseState::start_epoch() {
   if (channel_id_ != 0 && !is_released_ && is_vacant()) deposed_expiries_[channel_id_] = expiry_;
@@ -56,6 +63,13 @@ void LeaseState::renew_lease(ChannelId channel_id, Duration silence) {
   extend_lease(now);
   if (was_vacant != is_vacant()) handlers_.handle_change();
   if (!check_timer_->is_pending()) schedule_check(now);
+}
+
+bool LeaseState::renew_lease_separately(ChannelId channel_id, Duration silence) {
+  if (channel_id_ == 0) return false;
+  renewal_channel_id_ = channel_id;
+  renew_lease(channel_id_, silence);
+  return true;
 }
 
 void LeaseState::handle_fenced_request(ChannelId channel_id, Duration silence) {
@@ -83,9 +97,24 @@ void LeaseState::set_idle(bool is_idle) {
 void LeaseState::send_probe(std::uint64_t id) const {
   const Channel* channel = channels_.find_channel(channel_id_);
   if (!channel) return;
-  proto::Message message;
-  message.mutable_ping()->set_id(id);
-  channels_.send_to_process(channel->get_peer().incarnation(), message);
+  // The thread of the renewals has another connection, so a third probe would only add packets.
+  const auto is_probed = [&](ChannelId channel_id, const proto::Hello& peer) {
+    return peer.incarnation() == channel->get_peer().incarnation() && channel_id != renewal_channel_id_;
+  };
+  channels_.send_to_some(is_probed, create_ping(id));
+}
+
+void LeaseState::send_reference_probe(std::uint64_t id) const {
+  const Channel* channel = channels_.find_channel(channel_id_);
+  if (!channel) return;
+  const auto is_reference = [&](ChannelId, const proto::Hello& peer) {
+    return peer.incarnation() != incarnation_ && peer.incarnation() != channel->get_peer().incarnation();
+  };
+  channels_.send_to_some(is_reference, create_ping(id | kReferenceBit), kReferenceCount);
+}
+
+void LeaseState::handle_probe_reply(std::uint64_t id) {
+  (id & kReferenceBit) != 0 ? detector_.record_reference_reply(id & ~kReferenceBit) : detector_.record_probe_reply(id);
 }
 
 void LeaseState::release_lease(const std::string& successor) {

@@ -17,7 +17,8 @@ namespace tillerkv {
 // election may start; safety rests on the promised epoch alone.
 //
 // A silent process or machine is suspected within milliseconds. Any of the holder's threads can answer a probe, so one
-// that is busy causes no suspicion; if that is the deciding thread and it stays stuck, the lease expires.
+// that is busy causes no suspicion; if that is the deciding thread and it stays stuck, the lease expires. While
+// other processes answer as late as the holder, the delay is this replica's own, and only that expiry applies.
 class LeaseState {
  public:
   struct Handlers {
@@ -28,7 +29,9 @@ class LeaseState {
     std::function<Duration()> get_sync_duration;
   };
 
-  LeaseState(EventLoop& loop, const ChannelServer& channels, const LogOptions& options, Handlers handlers);
+  // `incarnation` is that of this process.
+  LeaseState(EventLoop& loop, const ChannelServer& channels, std::uint64_t incarnation, const LogOptions& options,
+             Handlers handlers);
 
   bool is_vacant() const {
     return is_released_ || channel_id_ == 0 || is_expired_ || (detector_.is_suspected() && !is_suspicion_ignored_);
@@ -44,13 +47,15 @@ class LeaseState {
   void set_holder_delay(Duration delay) { holder_delay_ = delay; }
   // `silence` is for how long the holder has received no reply from a quorum.
   void renew_lease(ChannelId channel_id, Duration silence = {});
+  // The same on a channel without appends. Returns false if the channel of the appends has closed.
+  bool renew_lease_separately(ChannelId channel_id, Duration silence);
   // Call instead of renew_lease for a request of an earlier epoch.
   void handle_fenced_request(ChannelId channel_id, Duration silence = {});
   // Call after renew_lease, for a message that the holder sends only while it hears from the replicas.
   void record_progress() { detector_.record_arrival(); }
   // Call after renew_lease, for a heartbeat.
   void set_idle(bool is_idle);
-  void handle_probe_reply(std::uint64_t id) { detector_.record_probe_reply(id); }
+  void handle_probe_reply(std::uint64_t id);
   // `successor` may be empty.
   void release_lease(const std::string& successor);
   void set_standbys(const google::protobuf::RepeatedPtrField<std::string>& addresses);
@@ -65,10 +70,12 @@ class LeaseState {
   void schedule_check(Instant now);
   void check_expiry();
   void send_probe(std::uint64_t id) const;
+  void send_reference_probe(std::uint64_t id) const;
   bool detect_transfer();
 
   EventLoop& loop_;
   const ChannelServer& channels_;
+  std::uint64_t incarnation_;
   Duration min_duration_;
   Duration duration_;
   Duration holder_delay_{};  // The scheduling delay of the holder's machine.
@@ -85,6 +92,7 @@ class LeaseState {
   bool is_suspicion_ignored_ = false;  // At the last renewal.
   ChannelId channel_id_ = 0;
   std::uint64_t received_bytes_ = 0;  // On that channel, at the last renewal or detected transfer.
+  ChannelId renewal_channel_id_ = 0;
   std::vector<std::string> standbys_;
   std::unique_ptr<Timer> check_timer_;
   FailureDetector detector_;

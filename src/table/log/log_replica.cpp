@@ -68,7 +68,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
                 {.find_member_topology = [this] { return find_member_topology(); },
                  .handle_trimmed_record = [this](std::uint64_t index) { trim_through(std::min(index, trim_index_)); }}),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
-      lease_(loop, channels_, options,
+      lease_(loop, channels_, identity.incarnation, options,
              {.handle_change = [this] { broadcaster_.schedule_notice(); },
               // The reply tells the holder that its append is arriving.
               .handle_partial_append = [this] { reply_timer_->start(Duration::zero()); },
@@ -86,10 +86,14 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
 
 Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
   RETURN_IF_ERROR(validate_log_request(message, channel, identity_.cluster_id, state_.promised_epoch()));
-  if (tunnels_.has_tunnel(id)) return tunnels_.forward_message(id, message);
+  if (tunnels_.has_tunnel(id) && !message.has_ping()) return tunnels_.forward_message(id, message);
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
       if (is_stopped() || !has_joined()) return {};
+      if (message.append_request().is_renewal()) {
+        handle_renewal(id, channel, message.append_request());
+        return {};
+      }
       if (message.append_request().is_relayed()) {
         handle_relayed_append(*message.mutable_append_request());
         return {};
@@ -292,6 +296,13 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   }
   channels_.send_message(id, message);
   return {};
+}
+
+void LogReplica::handle_renewal(ChannelId id, Channel& channel, const proto::AppendRequest& request) {
+  if (request.epoch() == state_.promised_epoch() && channel.get_peer().incarnation() == state_.holder().incarnation() &&
+      lease_.renew_lease_separately(id, std::chrono::milliseconds(request.silence_ms()))) {
+    channel.send_message(create_append_reply(request.epoch()));
+  }
 }
 
 // To the protocol, a relayed append is a delayed copy of one that the holder could have sent to this replica.

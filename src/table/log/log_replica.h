@@ -55,6 +55,7 @@ class LogReplica {
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
 
   Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
+  void handle_renewal(ChannelId id, Channel& channel, const proto::AppendRequest& request);
   void handle_relayed_append(proto::AppendRequest& request);
   void advance_match();
   void report_gap();

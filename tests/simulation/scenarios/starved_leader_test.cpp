@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "tests/simulation/scenarios/scenario.h"
@@ -50,9 +48,8 @@ TEST_F(StarvedLeaderTest, LargeCommitSucceedsWithDefaultLease) {
   EXPECT_TRUE(is_committed);
 }
 
-// Expected to fail: a node measures its scheduling delay on an idle thread. SuccessorTest has the passing case, in
-// which all threads of the leader are late.
-TEST_F(StarvedLeaderTest, ExpectedFailureLeaderWithStarvedLeaseThreadHandsOver) {
+// SuccessorTest.BusyLeaderKeepsLease occupies the thread for as long, but with work.
+TEST_F(StarvedLeaderTest, LeaderWithStarvedLeaseThreadHandsOver) {
   ClusterOptions options = get_default_options();
   // Otherwise the log replicas suspect the leader first.
   options.table.log.min_suspicion = 200ms;
@@ -66,7 +63,7 @@ TEST_F(StarvedLeaderTest, ExpectedFailureLeaderWithStarvedLeaseThreadHandsOver) 
     (*lease_loop)->post([] { block_running_loop(29ms); });
   }
   const bool has_handed_over = &get_leader() != &starved_node;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_handed_over), "has_handed_over");
+  EXPECT_TRUE(has_handed_over);
 }
 
 }  // namespace

@@ -146,14 +146,15 @@ TEST_F(SuccessorTest, LeaderWithSlowLinkIsReplacedWithinOneSecondAndIsNoStandby)
   }
 }
 
-TEST_F(SuccessorTest, OverloadedClusterHandsOverAtMostThreeTimes) {
+TEST_F(SuccessorTest, OverloadedClusterKeepsLeader) {
   start_nodes(5);
   run_load(1500ms);
   const std::uint64_t epoch = get_epoch();
   for (const Machine& node : get_cluster().get_nodes()) limit_bandwidth(node, 2 * kSlowBytesPerSecond);
   run_load(12s);
   EXPECT_GT(*pending_count_, 4096);
-  EXPECT_LE(get_epoch(), epoch + 3);
+  EXPECT_EQ(get_epoch(), epoch);
+  EXPECT_GT(probe_counts["link_test_failed"], 0);
   for (const Machine& node : get_cluster().get_nodes()) limit_bandwidth(node, 0);
 }
 
@@ -167,7 +168,7 @@ TEST_F(SuccessorTest, BusyLeaderKeepsLease) {
       database_->open_session(fmt::format("actor/{}/{}", step, index)).then([](const auto& /*session*/) {});
     }
     for (const auto& loop : get_leader().host->get_loops()) {
-      if (loop->get_name() == "lease") loop->post([] { block_running_loop(29ms); });
+      if (loop->get_name() == "lease") loop->post_computation(29ms);
     }
   }
   EXPECT_EQ(get_epoch(), epoch);

@@ -14,6 +14,7 @@ proto::PeerReport make_healthy_report() {
   report.set_store_latency_us(300);
   report.set_queued_store_latency_us(300);
   report.set_conflict_floor(1);
+  report.set_tested_bytes_per_second(150'000'000);
   return report;
 }
 
@@ -44,7 +45,9 @@ class HandoverRuleTest : public testing::Test {
                       .has_requests = true,
                       .replies_per_second = 60e3,
                       .bytes_per_second = 30e6,
-                      .peak_bytes_per_second = 30e6};
+                      .peak_bytes_per_second = 30e6,
+                      .link_load = 100e6,
+                      .required_floor = 1};
   proto::PeerReport standby = make_healthy_report();
   proto::PeerReport predecessor;
   HandoverRule rule{2};
@@ -101,6 +104,26 @@ TEST_F(HandoverRuleTest, FullLinkCausesHandoverOnlyBelowEarlierRate) {
   saturate_link(0.9);
   EXPECT_FALSE(hands_over_within(600s));
   saturate_link(0.6);
+  EXPECT_TRUE(hands_over_within(400ms));
+}
+
+TEST_F(HandoverRuleTest, SlowLeaderWaitsForLinkTestOfStandby) {
+  EXPECT_FALSE(hands_over_within(1s));
+  EXPECT_EQ(rule.get_link_test_rate(), 0);
+  saturate_link(0.5);
+  leader.report.set_store_latency_us(500'000);
+  standby.set_tested_bytes_per_second(110'000'000);
+  EXPECT_FALSE(hands_over_within(600s));
+  EXPECT_EQ(rule.get_link_test_rate(), 150'000'000);
+  standby.set_tested_bytes_per_second(rule.get_link_test_rate());
+  EXPECT_TRUE(hands_over_within(400ms));
+}
+
+TEST_F(HandoverRuleTest, SlowLeaderWaitsForStandbyWithConflictHistory) {
+  saturate_link(0.5);
+  standby.set_conflict_floor(2);
+  EXPECT_FALSE(hands_over_within(20s));
+  leader.required_floor = 2;
   EXPECT_TRUE(hands_over_within(400ms));
 }
 

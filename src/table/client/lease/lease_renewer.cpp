@@ -1,6 +1,7 @@
 #include "table/client/lease/lease_renewer.h"
 
 #include "common/logging.h"
+#include "protocol/cluster_version.h"
 
 namespace tillerkv {
 namespace {
@@ -39,9 +40,26 @@ void LeaseRenewer::start_requested_round() {
 
 void LeaseRenewer::start_periodic_round() {
   start_round();
+  if (log_.get_last().cluster_version >= kClusterVersion5) send_separate_renewals();
   if (answered_round_ < timed_round_) return;
   timed_round_ = started_round_;
   renewal_time_ = std::exchange(timed_round_start_, loop_.get_time());
+}
+
+void LeaseRenewer::send_separate_renewals() {
+  renewal_links_.update_links([this](const std::string& name) { return membership_.get_replicas().contains(name); });
+  for (const auto& [name, progress] : membership_.get_replicas()) {
+    // The periodic one tells the replica which connection this is.
+    const bool is_due = progress.reply_tick + 1 < tick_count_ || tick_count_ % kHeartbeatsPerLease == 0;
+    if (is_due) renewal_links_.send_renewal(name, log_.get_epoch(), get_silence_ms());
+  }
+}
+
+void LeaseRenewer::handle_renewal_reply(const std::string& name) {
+  const auto entry = membership_.get_replicas().find(name);
+  if (entry == membership_.get_replicas().end()) return;
+  entry->second.renewal_tick = tick_count_;
+  update_contact();
 }
 
 void LeaseRenewer::start_round() {
@@ -56,9 +74,13 @@ proto::AppendRequest& LeaseRenewer::start_request(const ReplicaProgress& progres
   request.set_previous_epoch(progress.sent_epoch);
   request.set_commit_index(log_.get_commit_index());
   request.set_follows_relayed_records(progress.awaits_relayed_records());
-  const int missed_round_count = std::max(0, static_cast<int>(tick_count_ - contact_tick_) - 1);
-  request.set_silence_ms(to_milliseconds(missed_round_count * get_tick_interval()));
+  request.set_silence_ms(get_silence_ms());
   return request;
+}
+
+std::uint32_t LeaseRenewer::get_silence_ms() const {
+  const int missed_round_count = std::max(0, static_cast<int>(tick_count_ - contact_tick_) - 1);
+  return to_milliseconds(missed_round_count * get_tick_interval());
 }
 
 void LeaseRenewer::send_heartbeat(const std::string& name, const ReplicaProgress& progress) const {
@@ -87,7 +109,7 @@ void LeaseRenewer::send_heartbeat(const std::string& name, const ReplicaProgress
 // Any reply counts: a heartbeat can wait behind a whole window of appends.
 void LeaseRenewer::update_contact() {
   contact_tick_ = std::max(contact_tick_, membership_.find_quorum_value([](const ReplicaProgress& progress) {
-    return progress.is_voter() ? progress.reply_tick : 0;
+    return progress.is_voter() ? std::max(progress.reply_tick, progress.renewal_tick) : 0;
   }));
 }
 

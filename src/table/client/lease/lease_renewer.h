@@ -4,15 +4,17 @@
 #include <vector>
 
 #include "table/client/lease/log_membership.h"
+#include "table/client/lease/renewal_links.h"
 
 namespace tillerkv {
 
 // Renews the lease with numbered rounds of heartbeats. A round that a quorum answers also confirms that no later epoch
-// existed when it started (I11).
+// existed when it started (I11). Heartbeats share a connection with the appends, so a replica whose replies are overdue
+// also gets renewals on a second one.
 class LeaseRenewer {
  public:
   LeaseRenewer(EventLoop& loop, const ReplicaDiscovery& discovery, const StoreOptions& options, const EpochLog& log,
-               const LogMembership& membership, proto::Holder holder, Duration election_round_trip)
+               LogMembership& membership, proto::Holder holder, Duration election_round_trip)
       : loop_(loop),
         discovery_(discovery),
         options_(options),
@@ -57,17 +59,21 @@ class LeaseRenewer {
 
  private:
   void start_round();
+  void send_separate_renewals();
+  void handle_renewal_reply(const std::string& name);
+  std::uint32_t get_silence_ms() const;
 
   EventLoop& loop_;
   const ReplicaDiscovery& discovery_;
   const StoreOptions& options_;
   const EpochLog& log_;
-  const LogMembership& membership_;
+  LogMembership& membership_;
   proto::Holder holder_;
   Duration election_round_trip_;
   std::vector<std::string> standbys_;
   std::vector<std::string> relay_addresses_;
   Duration scheduling_delay_{};
+  RenewalLinks renewal_links_{loop_, discovery_, std::bind_front(&LeaseRenewer::handle_renewal_reply, this)};
   Instant use_time_;  // Of the last batch or requested round.
 
   std::uint64_t started_round_ = 0;

@@ -66,7 +66,8 @@ struct ReplicaProgress {
   std::uint64_t acknowledged_round = 0;
   ReplicaClock clock;
   Instant reply_time;
-  std::uint64_t reply_tick = 0;  // The writer's tick count at reply_time.
+  std::uint64_t reply_tick = 0;    // The writer's tick count at reply_time.
+  std::uint64_t renewal_tick = 0;  // The same at the last reply on the RenewalLinks.
   // When a part of a long message last arrived from the replica, or left the queue of its connection.
   Instant transfer_time;
   std::size_t queued_bytes = 0;  // On its connection, at the last tick.
