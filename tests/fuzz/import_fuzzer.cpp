@@ -33,7 +33,8 @@ void check_rows(FuzzedDataProvider& input) {
     const std::string bytes = input.ConsumeRandomLengthString();
     text += input.ConsumeBool() ? bytes : fmt::format("{{\"key\":\"{0}\",\"value\":\"{0}\"}}\n", bytes);
   }
-  const Result<cli::ParsedRun> run = cli::parse_sorted_run({{.text = text}}, get_job_range(job));
+  const Result<cli::ParsedRun> run =
+      cli::parse_sorted_run({{.text = text}}, get_job_range(job), static_cast<cli::StringFormat>(text.size() % 3));
   if (!run || run->rows.empty()) return;
   request.set_file_name(StagedName{.totals = compute_totals(run->rows)}.format_name());
   request.set_rows(run->rows);

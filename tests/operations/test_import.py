@@ -115,12 +115,22 @@ def test_saved_form_loads_like_a_clean_file(cluster, tmp_path, form):
     assert read_prefix(cluster, form.encode() + b"/") == sorted(rows)
 
 
+@pytest.mark.parametrize("option", ["--literal", "--escaped"])
+def test_option_selects_meaning_of_backslash(cluster, tmp_path, option):
+    prefix, path, text = option[2:] + "/", tmp_path / "rows.jsonl", r"a\\b\x41"
+    path.write_text(json.dumps({"key": prefix + text, "value": "Zo\u00eb " + text}))
+    require_success(cluster, "import", "--prefix", prefix, option, path)
+    stored = text if option == "--literal" else r"a\bA"
+    assert read_prefix(cluster, prefix.encode()) == [((prefix + stored).encode(), ("Zo\u00eb " + stored).encode())]
+
+
 BAD_LINES = {
     "not one JSON object": b'{"key": "bad/2", "value": "',
     'string field "value"': b'{"key": "bad/2", "value": 7}',
     'string field "key"': b'["bad/2", ""]',
     "outside the prefix": b'{"key": "other", "value": ""}',
-    "has an escape": b'{"key": "bad/\\\\q", "value": ""}',
+    "has an escape": b'{"key": "bad/\\\\q", "value": "", "snapshot_version": 1}',
+    "Add --literal": json.dumps({"key": "bad/2", "value": json.dumps("saves\\new")}).encode(),
     "duplicate key": b'{"key": "bad/1", "value": ""}',
     "1048576": b'{"key": "bad/2", "value": "%s"}' % (b"x" * (1 + (1 << 20))),
     "snapshot_version": b'{"key": "bad/2", "value": "", "snapshot_version": 1e30}',
@@ -412,7 +422,7 @@ def test_appended_rows_follow_those_of_another_cluster(start_cluster, tmp_path, 
 def test_appended_rows_follow_those_of_a_file_without_snapshot_version(start_cluster, tmp_path):
     cluster = start_cluster()
     rows = [(b"mail/" + version.to_bytes(8, "big"), b"imported") for version in range(1, 100)]
-    require_success(cluster, "import", "--prefix", "mail/", write_file(tmp_path / "mail", rows))
+    require_success(cluster, "import", "--prefix", "mail/", "--escaped", write_file(tmp_path / "mail", rows))
     with tillerkv.connect(cluster.addresses) as db:
         db.run(lambda transaction: transaction.append_row(b"mail/", b"new"))
     assert [value for _, value in read_prefix(cluster, b"mail/")] == [b"imported"] * len(rows) + [b"new"]
@@ -422,13 +432,13 @@ def test_file_without_snapshot_version_advances_only_past_possible_versions(star
     cluster = start_cluster()
     for prefix, number, is_passed in ((b"a/", 0x04_1112_1314_1516, False), (b"b/", 0x01_1112_1314_15, True)):
         path = write_file(tmp_path / "rows", [(prefix + number.to_bytes(8, "big") + b"x", b"")])
-        version = require_success(cluster, "import", "--prefix", prefix.decode(), path)["version"]
+        version = require_success(cluster, "import", "--prefix", prefix.decode(), "--escaped", path)["version"]
         assert number < version < 1 << 50 if is_passed else version < 1 << 32
 
 
 def import_unmarked_version(cluster, directory, version):
     path = write_file(directory / "mail", [(b"mail/" + version.to_bytes(8, "big"), b"imported")])
-    return require_success(cluster, "import", "--prefix", "mail/", path)["version"]
+    return require_success(cluster, "import", "--prefix", "mail/", "--escaped", path)["version"]
 
 
 @pytest.mark.parametrize("version", [0x08_1112_1314_15, 0x03_F112_1314_1516])

@@ -12,6 +12,7 @@ struct ImportArguments {
   std::vector<std::string> paths;
   std::string prefix;
   ImportPlan plan;
+  StringFormat format = StringFormat::by_line;
   bool is_abort = false;
 };
 
@@ -28,7 +29,7 @@ Result<ExitCode> run_import(const ImportArguments& arguments, bool is_json) {
   if (arguments.paths.empty()) return make_error(ErrorCode::invalid_argument, "name at least one file to import");
 
   const TransferOptions options = get_transfer_options(arguments.transfer);
-  Result<ImportSource> source = scan_input_files(arguments.paths, options, plan);
+  Result<ImportSource> source = scan_input_files(arguments.paths, arguments.format, options, plan);
   RETURN_IF_ERROR(source);
   Result<Database> database = connect_client(arguments.transfer.client);
   RETURN_IF_ERROR(database);
@@ -61,6 +62,14 @@ void add_import_command(CLI::App& app) {
       ->take_all()
       ->default_str("");
   add_bytes_option(command, "--prefix", arguments->prefix, "Every key starts with this")->required();
+  CLI::Option* literal = command.add_flag_callback(
+      "--literal", [arguments] { arguments->format = StringFormat::literal; },
+      "Store the JSON strings as they are, for the output of another database");
+  command
+      .add_flag_callback(
+          "--escaped", [arguments] { arguments->format = StringFormat::escaped; },
+          "Decode the backslashes of `scan --json` also in lines without snapshot_version")
+      ->excludes(literal);
   CLI::Option* job =
       command.add_option("--job", arguments->plan.job_name, "The name that the parts of one import share");
   add_part_option(command, arguments->plan.part_index, arguments->plan.part_count, "These files are part I of N")

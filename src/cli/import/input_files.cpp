@@ -132,6 +132,7 @@ struct InputSummary {
 struct InputFiles {
   std::vector<std::string> paths;
   KeyRange range;
+  StringFormat format;
   std::size_t run_bytes = 0;
   int thread_count = 0;
 
@@ -144,7 +145,7 @@ struct InputFiles {
         Result<LineReader::Run> run = reader.read_run();
         RETURN_IF_ERROR(run);
         if (run->blocks.empty()) return {};
-        Result<ParsedRun> parsed = parse_sorted_run(std::move(run->blocks), range);
+        Result<ParsedRun> parsed = parse_sorted_run(std::move(run->blocks), range, format);
         RETURN_IF_ERROR(parsed);
         const std::uint64_t hash = XXH3_64bits_withSeed(parsed->rows.data(), parsed->rows.size(), run->number);
         RETURN_IF_ERROR(sink(run->number, std::move(parsed->rows)));
@@ -160,8 +161,8 @@ struct InputFiles {
 
 }  // namespace
 
-Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, const TransferOptions& options,
-                                      ImportPlan& plan) {
+Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, StringFormat format,
+                                      const TransferOptions& options, ImportPlan& plan) {
   std::uint64_t file_bytes = 0;
   for (const std::string& path : paths) {
     std::error_code error;
@@ -171,7 +172,7 @@ Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, con
     }
     file_bytes += std::filesystem::file_size(path, error);
   }
-  const InputFiles files{paths, plan.range,
+  const InputFiles files{paths, plan.range, format,
                          std::clamp(file_bytes / kTargetRunCount, kMinRunTextBytes, kMaxRunTextBytes),
                          options.thread_count};
   TransferOptions unlimited_options = options;

@@ -30,6 +30,8 @@ struct RowReference {
 // Finds the fields "key", "value" and "snapshot_version" of one JSON object, and ignores all others.
 class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowParser> {
  public:
+  explicit RowParser(StringFormat format) : format_(format) {}
+
   Result<void> parse_line(std::string_view line) {
     // RapidJSON takes a zero byte for the end of its input.
     if (line.contains('\0')) {
@@ -95,7 +97,7 @@ class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowPars
     std::optional<std::string_view> text;
   };
 
-  static Result<std::string> decode_field(std::string_view name, const Field& field) {
+  Result<std::string> decode_field(std::string_view name, const Field& field) const {
     if (field.count != 1 || !field.text) {
       return make_error(ErrorCode::invalid_argument, "expected an object with one string field \"{}\"", name);
     }
@@ -105,9 +107,17 @@ class RowParser : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowPars
       return make_error(ErrorCode::invalid_argument,
                         R"(the field "{}" has a lone surrogate; write a byte that is not UTF-8 as \\xNN)", name);
     }
+    if (format_ == StringFormat::literal) return std::string(*field.text);
+    if (format_ == StringFormat::by_line && snapshot_version_.count == 0 && field.text->contains('\\')) {
+      return make_error(ErrorCode::invalid_argument,
+                        R"(the field "{}" has a backslash, and the line has no "snapshot_version". Add --literal to )"
+                        R"(store the strings as they are, or --escaped if they have the escapes of `scan --json`)",
+                        name);
+    }
     return decode_text(*field.text);
   }
 
+  StringFormat format_;
   rapidjson::Reader reader_;
   std::string buffer_;
   Field key_;
@@ -162,14 +172,14 @@ Result<void> append_parsed_row(RowParser& parser, std::string_view line, const K
 
 }  // namespace
 
-Result<ParsedRun> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range) {
+Result<ParsedRun> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range, StringFormat format) {
   const auto locate_row = [&](const RowReference& row) {
     return fmt::format("{}, line {}", blocks[row.block_index].path,
                        blocks[row.block_index].first_line_number + row.line_index);
   };
   ParsedRun run;
   std::string& rows = run.rows;
-  RowParser parser;
+  RowParser parser(format);
   std::vector<RowReference> references;
   for (RowReference row; row.block_index < blocks.size(); ++row.block_index) {
     const std::string text = std::move(blocks[row.block_index].text);

@@ -9,6 +9,13 @@
 
 namespace tillerkv::cli {
 
+// What a backslash means in a key or a value, after JSON's own escapes are decoded.
+enum class StringFormat : std::uint8_t {
+  by_line,  // `escaped` in a line with snapshot_version, which `scan` has written. In another it is an error.
+  literal,
+  escaped,  // See decode_text.
+};
+
 // Consecutive whole lines of one file.
 struct LineBlock {
   std::string_view path;
@@ -24,6 +31,6 @@ struct ParsedRun {
 
 // Fails with invalid_argument, and names the file and the line,
 // if a line is malformed, exceeds a limit, repeats a key or has one outside `range`.
-Result<ParsedRun> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range);
+Result<ParsedRun> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range, StringFormat format);
 
 }  // namespace tillerkv::cli
