@@ -208,7 +208,8 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
     // The node's restore state may be obsolete when the read arrives.
     const RestoreState restore = administration_.get_restore_state();
     if (rows && (rows->is_partial_restore || restore.is_partial_at(rows->version))) {
-      rows = make_error(ErrorCode::unavailable, "the shard replica holds an incomplete restore");
+      rows = make_error(ErrorCode::unavailable,
+                        "the shard replica holds an incomplete restore, or has skipped this version");
     } else if (Result<void> check = rows ? restore.check_version(rows->version) : Result<void>(); !check) {
       rows = std::unexpected(std::move(check.error()));
     }

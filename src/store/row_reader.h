@@ -52,7 +52,8 @@ struct RowSet {
   CommitPoint known_point;  // Committed, and at least `version`.
   std::string values;       // Packed optional values.
   std::vector<ScannedRows> scans;
-  bool is_partial_restore = false;  // RestoreState::is_partial_at(version), for the state that the rows reflect.
+  // By the state that the rows reflect, RestoreState::is_partial_at(version) holds, or check_version fails.
+  bool is_partial_restore = false;
 };
 
 // The rows that result from the committed log. It needs no lease holder.

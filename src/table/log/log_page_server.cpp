@@ -141,7 +141,8 @@ void LogPageServer::handle_chunk(RequestClass request_class, Version after_versi
       continue;
     if (group.size() * chunk_bytes > kMaxBufferedBytes) break;
     scanned_requests.splice(scanned_requests.end(), requests_, position);
-    group.push_back(&request);
+    const Result<void> cursor_check = chunk.restore.check_version(reply.version());
+    cursor_check ? group.push_back(&request) : encode_error(cursor_check.error(), *reply.mutable_error());
     request.is_due = false;
     request.is_scanned = true;
     encode_point(chunk.newest_committed.get_point(), *reply.mutable_known_point());

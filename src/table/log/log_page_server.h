@@ -5,6 +5,7 @@
 #include <list>
 #include <optional>
 
+#include "common/restore_state.h"
 #include "protocol/channel_server.h"
 #include "protocol/log_record.h"
 #include "protocol/record_splitter.h"
@@ -21,6 +22,7 @@ class LogPageServer {
     // Consecutive committed records, from the first above the requested version. Empty if there is none.
     Result<std::vector<LogRecordPtr>> records;
     RecordHeader newest_committed;
+    RestoreState restore;  // At newest_committed. That of a node can be older.
   };
   using ChunkCallback = std::move_only_function<void(Chunk)>;
   // Runs on the log's loop, and calls its callback there.

@@ -3,6 +3,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/fork_detection.h"
+#include "protocol/restore_state.h"
 #include "table/log/request_validation.h"
 
 namespace tillerkv {
@@ -541,6 +542,9 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
 
 void LogReplica::load_chunk(Version after_version, LogPageServer::ChunkCallback callback) {
   LogPageServer::Chunk chunk{.newest_committed = index_.get_header(commit_index_)};
+  if (const TopologyPtr topology = index_.find_topology(commit_index_)) {
+    chunk.restore = decode_restore_state(topology->restore());
+  }
   if (std::max(after_version, kGenesisPoint.version) < index_.get_base().last_version &&
       is_safeguard_enabled("feed_gap")) {
     chunk.records = make_error(ErrorCode::transaction_too_old,

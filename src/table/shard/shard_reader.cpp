@@ -173,8 +173,8 @@ bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) 
       // A topology is published before its point, so only a view that is loaded after applied_point is as new.
       refresh_view();
       const TopologyPtr& topology = view_->layout.topology;
-      reply.set_is_partial_restore(topology &&
-                                   decode_restore_state(topology->restore()).is_partial_at(reply.version()));
+      const RestoreState restore = topology ? decode_restore_state(topology->restore()) : RestoreState();
+      reply.set_is_partial_restore(restore.is_partial_at(reply.version()) || !restore.check_version(reply.version()));
       reply.set_id(request.id());
       encode_point(applied_point, *reply.mutable_known_point());
       channel.send_message(reply_message_);

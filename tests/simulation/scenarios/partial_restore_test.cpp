@@ -34,14 +34,14 @@ class PartialRestoreTest : public testing::Test {
     return reply.value_or(proto::Message());
   }
 
-  void execute_step(Restore::Step step) {
+  void execute_step(Restore::Step step, Version backup_version = 1000) {
     proto::Message message;
     proto::CommitRequest& request = *message.mutable_commit_request();
     request.set_kind(proto::CommitRequest::ADMIN);
     Restore& restore = *request.mutable_admin()->mutable_restore();
     restore.set_step(step);
     restore.set_backup_id(7);
-    restore.set_backup_version(1000);
+    restore.set_backup_version(backup_version);
     restore.set_empty_version(100);
     std::optional<proto::Message> reply;
     start_request(*simulation.get_monitor().get_leader(), message, reply);
@@ -137,6 +137,33 @@ TEST_F(PartialRestoreTest, NodeThatMissedBeginOfRestoreRefusesReadsUntilItsEnd) 
   execute_step(Restore::FINISH);
   start_read();
   EXPECT_EQ(wait_for_read_result(), "success");
+}
+
+TEST_F(PartialRestoreTest, NodeThatMissedAdvanceServesNoSkippedVersion) {
+  constexpr Version kSkippedVersion = kMinSkippedCount;
+  const auto commit_row = [&] {
+    const Transaction transaction = simulation.connect_client(*follower, /*has_one_address=*/true).begin();
+    require_value(transaction.set("first", "row"));
+    return require_value(wait_for_result(transaction.commit()));
+  };
+  commit_row();
+  set_log_notices_held(true);
+  execute_step(Restore::ADVANCE_VERSION, 2 * kSkippedVersion);
+  ASSERT_GT(commit_row(), kSkippedVersion);
+
+  proto::Message read;
+  append_string(*read.mutable_read_request()->mutable_keys(), "first");
+  read.mutable_read_request()->set_version(kSkippedVersion);
+  start_request(*follower, read, read_reply);
+  EXPECT_EQ(wait_for_read_result(), "unavailable");
+
+  proto::Message feed;
+  feed.mutable_log_page_request()->mutable_range()->set_end("z");
+  feed.mutable_log_page_request()->set_after_version(kSkippedVersion);
+  feed.mutable_log_page_request()->set_until_version(UINT64_MAX);
+  std::optional<proto::Message> page;
+  start_request(*follower, feed, page);
+  EXPECT_THAT(wait_for_reply(page).log_page_reply().error().message(), testing::HasSubstr("has skipped it"));
 }
 
 // By then, the leader and the standbys have preloaded the empty set of client rows.
