@@ -32,8 +32,8 @@ struct ImportPlan {
 
   // False if `job` has another kind, or loads another backup or version. An untyped job does not tell.
   bool has_source_of(const proto::ImportJob& job) const {
-    return job.kind() == proto::ImportJob::UNTYPED ||
-           (job.kind() == kind && job.backup_id() == backup_id && job.source_version() == backup_version);
+    return job.kind() == proto::ImportJob::UNTYPED || (job.kind() == kind && job.backup_id() == backup_id &&
+                                                       (backup_id == 0 || job.source_version() == backup_version));
   }
 };
 

@@ -19,6 +19,7 @@ struct RangePlan {
   RestoredRange restored;
   MutationOverlay overlay;  // The commits after the backup_version.
   RowLayout layout;
+  Version live_version = 0;  // The rows have the records of the imports through this version.
 
   RangeReader create_reader(const ArchiveReader& archive) const {
     return std::bind_front(&MutationOverlay::read_rows, &overlay,
@@ -114,6 +115,7 @@ Result<void> plan_range(const client::RawClient& client, const TopologySource& f
   const Version backup_version = plan.restored.result.backup_version;
   const Result<Version> live_version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(live_version);
+  plan.live_version = *live_version;
   const Result<HistoryRelation> relation = check_backup_history(client, fetch_topology, archive.get_summary());
   RETURN_IF_ERROR(relation);
   if (*relation == HistoryRelation::own) {
@@ -152,7 +154,8 @@ Result<Version> import_range(const Database& database, const ArchiveReader& arch
   const ImportPlan import{.job_name = get_lost_shard_job_name(is_exact),
                           .replaces_rows = true,
                           .fingerprint = compute_fingerprint(plan),
-                          .kind = get_refill_kind(is_exact)};
+                          .kind = get_refill_kind(is_exact),
+                          .backup_version = plan.live_version};
   // Another command may have refilled the range, and clients may have written to it since.
   const auto check_range_is_lost = [&] -> Result<void> {
     Result<std::vector<KeyRange>> readable_ranges = blocking::wait_for(list_readable_ranges(client, range));

@@ -202,6 +202,17 @@ Result<void> publish_job(const ClusterView& view, const Request& request, proto:
     return make_error(ErrorCode::invalid_argument, "the {} rows of {} shards are not the {} rows of the parts",
                       totals.row_count, shard_totals.size(), sum_part_totals(job).row_count);
   }
+  // The leader logs those records only after the refill, so a copy of the cluster at its version would lack them.
+  const auto is_unrecorded = [&](const proto::ImportJob& other) {
+    return other.version() > job.source_version() && needs_record(other);
+  };
+  if (job.kind() == proto::ImportJob::EXACT_REFILL && job.end() > kSystemKeyBegin &&
+      std::ranges::any_of(next.imports(), is_unrecorded)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "an import was published after version {}, at which the refill's rows were read; repeat the command",
+        job.source_version());
+  }
   count_probe("import_published");
   job.set_shard_totals(request.shard_totals());
   job.set_has_copy_sources(get_cluster_version(next) >= kClusterVersion4 && has_copy_sources(view, get_job_range(job)));

@@ -152,6 +152,29 @@ TEST_F(ImportStepsTest, RestoreEndsOnlyWithTheRowsOfItsVersion) {
   EXPECT_TRUE(apply_state(5, /*is_complete=*/true));
 }
 
+TEST_F(ImportStepsTest, RefillOfSystemRowsNeedsRecordsOfAllImports) {
+  const auto publish_refill = [&](Version source_version) {
+    create_cluster(3, 1);
+    change_topology([&](proto::Topology& topology) {
+      // Like a lost shard, this state admits a job with system rows.
+      *topology.mutable_restore() = encode_restore_state({.backup_id = 7, .is_complete = true, .is_standby = true});
+      proto::ImportJob& import = *topology.add_imports();
+      import.set_state(proto::ImportJob::PUBLISHED);
+      import.set_version(100);
+      import.add_parts()->mutable_totals()->set_row_count(1);
+      topology.set_cluster_version(kClusterVersion5);
+    });
+    request_.mutable_job()->set_name(derive_job_name(proto::ImportJob::EXACT_REFILL));
+    request_.mutable_job()->set_kind(proto::ImportJob::EXACT_REFILL);
+    request_.mutable_job()->set_end(std::string(kKeySpaceEnd));
+    request_.mutable_job()->set_source_version(source_version);
+    stage_job();
+    return execute_step(Request::PUBLISH);
+  };
+  EXPECT_EQ(publish_refill(99), "invalid_argument");
+  EXPECT_EQ(publish_refill(100), "changed");
+}
+
 TEST_F(ImportStepsTest, MovesAreStalledOnlyWhileNoTargetCopiesRows) {
   create_cluster(4, 1);
   execute_step(Request::RESERVE);
