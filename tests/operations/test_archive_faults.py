@@ -28,7 +28,7 @@ from s3_stub import start_s3_stub
 from test_archive import commit_rows, get_metric
 from test_backup import read_rows, require_failure, require_success, run_command
 from test_import import write_file
-from test_standby_cluster import start_follower, wait_until_replayed
+from test_standby_cluster import run_until_report, start_follower, wait_until_replayed
 
 
 def test_writer_is_ready_only_after_it_has_replaced_missing_files(start_cluster, tmp_path):
@@ -53,6 +53,38 @@ def test_running_writer_replaces_a_damaged_log_file(start_cluster, tmp_path):
         wait_until(lambda: commit_rows(db, {b"busy": b""}) and is_restorable(target), "the new copy", timeout=180)
         wait_for_version(target, commit_rows(db, {b"busy": None}))
         assert scan_backup(target) == [(b"first", b"row")]
+
+
+def test_running_writer_finds_a_damaged_row_file(start_cluster, tmp_path):
+    cluster, target = start_cluster(), tmp_path / "archive"
+    require_success(cluster, "set", "first", "row")
+    with start_archiver(cluster, target):
+        pass
+    for path in target.glob("*.rows"):
+        path.write_bytes(bytes(path.stat().st_size))
+    assert not is_restorable(target)
+    # No row has changed, so only the scrub reads the files. A pass takes 2 s.
+    with start_archiver(cluster, target, "--retention-days", 8 / 86400):
+        wait_until(lambda: run_offline("restore", target, "--verify-only").returncode == 0, "the new copy", timeout=180)
+    assert scan_backup(target) == [(b"first", b"row")]
+
+
+def test_restarted_writer_waits_for_an_unmounted_target(start_cluster, tmp_path):
+    cluster, target, volume = start_cluster(), tmp_path / "archive", tmp_path / "volume"
+    with start_archiver(cluster, target):
+        pass
+    (summary,) = read_lines("restore", target, "--verify-only")
+    target.rename(volume)
+    target.mkdir()
+    with run_until_report(cluster, "it is not mounted", "backup", f"{target}/", "--continuous"):
+        assert not any(target.iterdir())
+        volume.rename(target)
+        wait_for_version(target, require_success(cluster, "set", "later", "row")["version"])
+    assert read_lines("restore", target, "--verify-only")[0]["backup_id"] == summary["backup_id"]
+
+    shutil.rmtree(target)
+    with start_archiver(cluster, target, "--new-archive"):
+        assert scan_backup(target) == [(b"later", b"row")]
 
 
 def test_uncopied_import_costs_only_its_range(start_cluster, tmp_path):

@@ -35,8 +35,10 @@ bool ArchiveWriter::is_fenced(const WriterIdentity& identity) const {
 Result<void> ArchiveWriter::claim_archive(const WriterIdentity& identity, const HistorySource& confirm_history) {
   RETURN_IF_ERROR(store_.load_updates());
   update_ = store_.get_manifest().get_header();
-  if (identity.is_resuming && update_.backup_id() == 0) {
-    return make_error(ErrorCode::unavailable, "{} has no manifest: it is not mounted, or the archive was removed",
+  if ((identity.is_resuming || identity.expects_archive) && update_.backup_id() == 0) {
+    return make_error(ErrorCode::unavailable,
+                      "{} has no manifest: it is not mounted, or the archive was removed. To begin another one there, "
+                      "run the command with --new-archive",
                       target_.get_location());
   }
   if (is_fenced(identity)) {
@@ -169,6 +171,31 @@ Result<void> ArchiveWriter::confirm_damage(std::vector<BackupFilePtr>& files,
   RETURN_IF_ERROR(check_target());
   std::erase_if(files, [&](const BackupFilePtr& file) { return !is_damaged(*file); });
   return check_target();
+}
+
+Result<void> ArchiveWriter::mark_unreadable_files(std::vector<BackupFilePtr>& files) {
+  RETURN_IF_ERROR(confirm_damage(files, [&](const proto::BackupFile& file) {
+    const Result<void> result = verify_file(target_, file);
+    return !result && result.error().code != ErrorCode::unavailable;
+  }));
+  return mark_damaged_files(files);
+}
+
+Result<BackupFilePtr> ArchiveWriter::scrub_file() {
+  std::unique_lock lock(mutex_);
+  const BackupFilePtr file = plan_scrub(store_.get_manifest(), update_.state().scrubbed_file_name());
+  lock.unlock();
+  if (!file) return nullptr;
+  const auto scrubbed = std::make_shared<proto::BackupFile>(*file);
+  if (const Result<void> result = verify_file(target_, *file); !result) {
+    std::vector files{file};
+    RETURN_IF_ERROR(mark_unreadable_files(files));
+    if (files.empty()) return std::unexpected(result.error());
+    scrubbed->set_is_damaged(true);
+  }
+  lock.lock();
+  update_.mutable_state()->set_scrubbed_file_name(get_file_name(*file));
+  return scrubbed;
 }
 
 Result<void> ArchiveWriter::mark_damaged_files(std::span<const BackupFilePtr> files) {
@@ -308,13 +335,7 @@ Result<bool> ArchiveWriter::merge_log() {
   auto files = inspect_manifest([&](const ArchiveManifest& manifest) { return plan_log_merge(manifest, policy_); });
   if (files.empty()) return false;
   Result<EncodedLogFile> merged = merge_log_files(target_, files);
-  if (!merged) {
-    RETURN_IF_ERROR(confirm_damage(files, [&](const proto::BackupFile& file) {
-      const Result<void> result = verify_file(target_, file);
-      return !result && result.error().code != ErrorCode::unavailable;
-    }));
-    RETURN_IF_ERROR(mark_damaged_files(files));
-  }
+  if (!merged) RETURN_IF_ERROR(mark_unreadable_files(files));
   RETURN_IF_ERROR(merged);
   RETURN_IF_ERROR(write_file(merged->file, merged->content));
   std::unique_lock lock(mutex_);

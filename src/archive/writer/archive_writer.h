@@ -15,11 +15,13 @@ struct WriterIdentity {
   std::int64_t start_time_seconds = 0;
   // This writer has opened the archive before, so it must not take it back from another one.
   bool is_resuming = false;
+  // The cluster has had an archive at this location, so an empty target is likely an unmounted one.
+  bool expects_archive = false;
 };
 
 // Changes a continuous archive. It reads no clock and starts no thread. The methods may run concurrently, but none
-// with itself, append_log not with skip_log, and no two of merge_log, expire_files and mark_missing_files. After a
-// failed write of a manifest, every change fails, and the archive must be opened again.
+// with itself, append_log not with skip_log, and no two of merge_log, expire_files, mark_missing_files and scrub_file.
+// After a failed write of a manifest, every change fails, and the archive must be opened again.
 class ArchiveWriter {
  public:
   using HistorySource = std::function<Result<ClusterHistory>()>;
@@ -34,6 +36,9 @@ class ArchiveWriter {
   HistoryGuard& get_history_guard() { return history_guard_; }
   // Records a gap for each listed file that the target lacks, and returns their names.
   Result<std::vector<std::string>> mark_missing_files();
+  // Reads every byte of the file that plan_scrub selects, and records a gap if it is damaged. Returns that file with
+  // its mark, or null if there is none.
+  Result<BackupFilePtr> scrub_file();
   // Removes the files that earlier writers wrote and did not publish, or unlisted and did not remove.
   Result<void> remove_orphaned_files();
 
@@ -62,6 +67,7 @@ class ArchiveWriter {
 
   // Requires that the archive is open.
   const ArchivePolicy& get_policy() const { return policy_; }
+  const Target& get_target() const { return target_; }
 
   template <typename Function>
   auto inspect_manifest(const Function& inspect) const {
@@ -77,6 +83,8 @@ class ArchiveWriter {
   // Keeps those of the suspected `files` that fail again while the target is present.
   Result<void> confirm_damage(std::vector<BackupFilePtr>& files,
                               const std::function<bool(const proto::BackupFile&)>& is_damaged) const;
+  // Keeps those of `files` that have a damaged byte, and records their gaps.
+  Result<void> mark_unreadable_files(std::vector<BackupFilePtr>& files);
   Result<void> mark_damaged_files(std::span<const BackupFilePtr> files);
   // Fails unless the target still holds this archive, as a mount can change that.
   Result<void> check_target() const;

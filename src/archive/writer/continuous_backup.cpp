@@ -1,5 +1,9 @@
 #include "archive/writer/continuous_backup.h"
 
+#include <xxhash.h>
+
+#include <filesystem>
+
 #include "import/archive_wait.h"
 #include "runtime/blocking.h"
 
@@ -17,6 +21,8 @@ constexpr Duration kFullBufferDelay = 5ms;
 constexpr Duration kRetryDelay = 1s;
 // No later version is restorable while the writer waits for a version that no replica may hold.
 constexpr Duration kImportReadTimeout = 10s;
+// The writer reads every file this often in each retention period.
+constexpr double kScrubsPerRetention = 4;
 
 // Planning holds the manifest's lock for a time that grows with the retention period.
 Duration choose_planning_interval(const ArchivePolicy& policy) {
@@ -38,6 +44,24 @@ std::vector<proto::ArchiveGap> list_open_gaps(const ArchiveManifest& manifest) {
 }
 
 }  // namespace
+
+std::uint64_t compute_location_hash(const Target& target) {
+  std::filesystem::path path = target.get_location();
+  std::error_code error;
+  // A symbolic link is not resolved, since it may lie on the volume that is unmounted.
+  if (!is_s3_location(target.get_location())) path = std::filesystem::absolute(path, error);
+  const std::string text = (path / "").lexically_normal();
+  return XXH3_64bits(text.data(), text.size());
+}
+
+Result<bool> has_known_archive(const client::RawClient& client, const Target& target) {
+  // Unlike a plain query, a report does not advance the version of an idle cluster.
+  proto::ArchiveReport report;
+  report.set_is_one_time(true);
+  const Result<proto::ImportReply> reply = send_archive_report(client, report);
+  RETURN_IF_ERROR(reply);
+  return std::ranges::count(reply->archive_location_hashes(), compute_location_hash(target)) > 0;
+}
 
 ContinuousBackup::ContinuousBackup(BackupSource source, ArchiveWriter& writer, TransferOptions options)
     : source_(std::move(source)),
@@ -144,6 +168,7 @@ Result<bool> ContinuousBackup::report_to_leader() {
   proto::ArchiveReport report;
   report.set_archive_id(archive_id_);
   report.set_writer_id(writer_id_);
+  report.set_location_hash(compute_location_hash(writer_.get_target()));
   report.set_cluster_version(history->version);
   staged_row_copier_.describe_copies(report);
   std::unique_lock lock(mutex_);
@@ -175,10 +200,34 @@ Result<bool> ContinuousBackup::maintain_files() {
     next_planning_time_ = now + choose_planning_interval(policy_);
     RETURN_IF_ERROR(writer_.expire_files(blocking::get_unix_time_ms()));
     RETURN_IF_ERROR(writer_.create_reserve());
+    add_scrub_budget(now);
   }
   if (may_have_orphans_) RETURN_IF_ERROR(writer_.remove_orphaned_files());
   may_have_orphans_ = false;
-  return writer_.merge_log();
+  const Result<bool> has_merged = writer_.merge_log();
+  return has_merged && !*has_merged ? scrub_next_file() : has_merged;
+}
+
+void ContinuousBackup::add_scrub_budget(Instant now) {
+  double stored_bytes = 0;
+  for (const BackupFilePtr& file : writer_.inspect_manifest(&ArchiveManifest::list_files)) {
+    stored_bytes += static_cast<double>(file->file_bytes());
+  }
+  const double pass_seconds = static_cast<double>(policy_.retention_ms) / 1000 / kScrubsPerRetention;
+  const double elapsed_seconds = to_seconds(now - std::exchange(scrub_time_, now).value_or(now));
+  scrub_budget_bytes_ = std::min(stored_bytes, scrub_budget_bytes_ + stored_bytes * elapsed_seconds / pass_seconds);
+}
+
+Result<bool> ContinuousBackup::scrub_next_file() {
+  if (scrub_budget_bytes_ <= 0) return false;
+  const Result<BackupFilePtr> file = writer_.scrub_file();
+  RETURN_IF_ERROR(file);
+  if (!*file) return false;
+  scrub_budget_bytes_ -= static_cast<double>(std::max<std::uint64_t>((*file)->file_bytes(), 1));
+  if ((*file)->is_damaged()) {
+    options_.report_progress(fmt::format("the archive has a gap: its file {} is damaged", get_file_name(**file)));
+  }
+  return true;
 }
 
 // A pin also keeps all later versions.

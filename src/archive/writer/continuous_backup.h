@@ -18,9 +18,14 @@ struct ArchiveProgress {
   Version reported_version = 0;       // The max_version of the last report that the leader has acknowledged.
 };
 
+// Identifies the location of `target` in the cluster's topology.
+std::uint64_t compute_location_hash(const Target& target);
+// Whether a writer of the cluster has used that location. Needs the admin role.
+Result<bool> has_known_archive(const client::RawClient& client, const Target& target);
+
 // Runs the tasks of an opened archive on threads of its own: they follow the log, copy the rows of imports, gaps
-// and stale files, merge and expire. Each reports its errors as progress and repeats, except that a failed write of the
-// log stops all. Destruction closes the databases of `source`, which interrupts their requests.
+// and stale files, merge, scrub and expire. Each reports its errors as progress and repeats, except that a failed write
+// of the log stops all. Destruction closes the databases of `source`, which interrupts their requests.
 class ContinuousBackup {
  public:
   ContinuousBackup(BackupSource source, ArchiveWriter& writer, TransferOptions options);
@@ -41,6 +46,8 @@ class ContinuousBackup {
   Result<bool> report_to_leader();
   void set_copy_error(std::string message);
   Result<bool> maintain_files();
+  void add_scrub_budget(Instant now);
+  Result<bool> scrub_next_file();
   void pin_imports();
   Result<bool> copy_gap_rows();
   Result<bool> copy_stale_rows();
@@ -59,6 +66,8 @@ class ContinuousBackup {
   std::atomic<std::int64_t> reports_since_flush_ = 0;
   bool may_have_orphans_ = true;
   Instant next_planning_time_;
+  std::optional<Instant> scrub_time_;  // Through which scrub_budget_bytes_ has grown.
+  double scrub_budget_bytes_ = 0;
   std::atomic<bool> has_checked_files_ = false;
 
   mutable std::mutex mutex_;

@@ -137,6 +137,20 @@ std::vector<KeyRange> list_stale_ranges(const ArchiveManifest& manifest, const A
   return list_ranges(1).empty() ? std::vector<KeyRange>() : list_ranges(2);
 }
 
+BackupFilePtr plan_scrub(const ArchiveManifest& manifest, std::string_view previous_name) {
+  BackupFilePtr next;
+  std::pair<bool, std::string> next_priority;
+  for (const BackupFilePtr& file : manifest.list_files()) {
+    std::string name = get_file_name(*file);
+    const bool is_in_pass = name < previous_name;
+    std::pair priority(is_in_pass, std::move(name));
+    if (file->is_damaged() || priority < next_priority) continue;
+    next = file;
+    next_priority = std::move(priority);
+  }
+  return next;
+}
+
 std::vector<BackupFilePtr> plan_log_merge(const ArchiveManifest& manifest, const ArchivePolicy& policy) {
   std::vector<BackupFilePtr> group;
   std::uint64_t group_bytes = 0;

@@ -31,6 +31,9 @@ void plan_damage_marks(const ArchiveManifest& manifest, std::span<const BackupFi
                        proto::BackupManifest& update);
 
 std::vector<KeyRange> list_stale_ranges(const ArchiveManifest& manifest, const ArchivePolicy& policy);
+// Returns the file to read again after the one named `previous_name`, or null if all are damaged. A pass goes from the
+// newest name to the oldest, so that new files do not prolong it.
+BackupFilePtr plan_scrub(const ArchiveManifest& manifest, std::string_view previous_name);
 // Returns consecutive log files, or none.
 std::vector<BackupFilePtr> plan_log_merge(const ArchiveManifest& manifest, const ArchivePolicy& policy);
 // Advances the oldest version in `state`, and returns the files that no retained version needs. The newest restorable

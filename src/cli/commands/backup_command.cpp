@@ -18,6 +18,7 @@ struct BackupArguments {
   TransferArguments transfer;
   std::string location;
   bool is_continuous = false;
+  bool allows_new_archive = false;
   std::optional<double> retention_days;
   std::string metrics_address;
 };
@@ -76,6 +77,7 @@ Result<ExitCode> run_backup(const BackupArguments& arguments, bool is_json) {
   std::string cluster_id;
   return run_continuous_backup(**target,
                                {.policy = {.retention_ms = static_cast<std::uint64_t>(std::ceil(days * 24h / 1ms))},
+                                .allows_new_archive = arguments.allows_new_archive,
                                 .metrics_address = arguments.metrics_address,
                                 .transfer = get_transfer_options(arguments.transfer),
                                 .connect_source = [&] { return connect_source(arguments.transfer, cluster_id); }},
@@ -97,6 +99,10 @@ void add_backup_command(CLI::App& app) {
   command
       .add_option("--retention-days", arguments->retention_days,
                   "Remove older versions; by default the archive's previous value, or 30")
+      ->needs(continuous);
+  command
+      .add_flag("--new-archive", arguments->allows_new_archive,
+                "Begin an archive in an empty target although the cluster has had one there")
       ->needs(continuous);
   command
       .add_option("--metrics-listen", arguments->metrics_address,

@@ -101,6 +101,9 @@ class ArchiveCommand {
     RETURN_IF_ERROR(version);
     RETURN_IF_ERROR(check_backup_role(client, *version));
     writer.get_history_guard().set_topology_source(source->fetch_topology);
+    const Result<bool> is_known = has_known_archive(client, target_);
+    RETURN_IF_ERROR(is_known);
+    identity_.expects_archive = *is_known && !arguments_.allows_new_archive;
     RETURN_IF_ERROR(writer.open_archive(identity_, [&] { return confirm_history(client).wait(); }));
     identity_.is_resuming = true;
     // Only the stored time tells how far an earlier writer was behind.

@@ -9,7 +9,8 @@ namespace tillerkv::cli {
 
 struct ContinuousBackupArguments {
   ArchivePolicy policy;
-  std::string metrics_address;  // Optional.
+  bool allows_new_archive = false;  // Also at a location where the cluster has had one.
+  std::string metrics_address;      // Optional.
   TransferOptions transfer;
   std::function<Result<BackupSource>()> connect_source;
 };

@@ -38,6 +38,24 @@ class ArchiveFaultTest : public testing::Test, protected ArchiveFixture {
   }
 };
 
+TEST_F(ArchiveFaultTest, ScrubReachesEveryFileThroughRestartsAndNewFiles) {
+  ASSERT_TRUE(start_archive());
+  archive_writes(5);
+  const std::vector<BackupFilePtr> files = writer->inspect_manifest(&ArchiveManifest::list_files);
+  const std::string damaged_name = get_file_name(*files.front());
+  target->objects.at(damaged_name).back() ^= 1;
+  for (std::size_t count = 0; count < files.size(); ++count) {
+    const BackupFilePtr file = writer->scrub_file().value();
+    EXPECT_EQ(file->is_damaged(), get_file_name(*file) == damaged_name);
+    archive_writes(2);
+    ASSERT_TRUE(open_writer());
+  }
+  EXPECT_TRUE(open_reader()->get_summary().intervals.empty());
+  copy_missing_rows();
+  EXPECT_EQ(open_reader()->get_summary().intervals.size(), 1);
+  check_restorable_versions();
+}
+
 TEST_F(ArchiveFaultTest, WriterStartsAfterErrorAtAnyStep) {
   for (int failing_step = 1;; ++failing_step) {
     int step = 0;
