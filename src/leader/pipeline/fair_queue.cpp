@@ -27,7 +27,7 @@ void FairQueue::hold_request(PendingRequest&& pending) {
   const auto [entry, is_new] = connections_.try_emplace(get_connection(pending));
   if (is_new) turns_.push_back(entry->first);
   // A long wait would retain the blocks of other connections' requests.
-  if (entry->second.requests.size() >= kMaxSharingCount) pending.unshare_storage();
+  if (entry->second.requests.size() - entry->second.released_count >= kMaxSharingCount) pending.unshare_storage();
   entry->second.requests.push_back(std::move(pending));
 }
 
@@ -40,7 +40,7 @@ void FairQueue::take_turns() {
     const auto entry = connections_.find(turns_.front());
     turns_.pop_front();
     waiting_count = take_turn(entry->first, entry->second) ? 0 : waiting_count + 1;
-    entry->second.requests.empty() ? connections_.erase(entry) : turns_.push_back(entry->first);
+    entry->second.has_requests() ? turns_.push_back(entry->first) : connections_.erase(entry);
   }
 }
 
@@ -50,7 +50,7 @@ bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
   const auto is_early = [&](const PendingRequest& pending) {
     return is_limited && is_expensive(pending) && now_ < next_expensive_time_;
   };
-  if (is_early(connection.requests.front())) {
+  if (is_early(connection.get_next_request())) {
     count_probe("expensive_request_delayed");
     waits_for_time_ = true;
     return false;
@@ -62,13 +62,16 @@ bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
     return false;
   }
   connection.balance = std::min<std::int64_t>(connection.balance, 0) + kTurnCost;
-  for (auto& requests = connection.requests; connection.balance > 0 && !requests.empty() && !is_early(requests.front());
-       requests.pop_front()) {
-    PendingRequest& pending = requests.front();
+  while (connection.balance > 0 && connection.has_requests() && !is_early(connection.get_next_request())) {
+    PendingRequest& pending = connection.requests[connection.released_count++];
     if (is_expensive(pending)) next_expensive_time_ = now_ + pending.write_work * 1ns * kExpensiveShareDivisor;
     connection.balance -= std::max(compute_cost(pending), kMinCost);
     available_bytes_ -= pending.byte_count;
     output_.push_back(std::move(pending));
+  }
+  if (auto& requests = connection.requests; 2 * connection.released_count >= requests.size()) {
+    requests.erase(requests.begin(),
+                   requests.begin() + static_cast<std::ptrdiff_t>(std::exchange(connection.released_count, 0)));
   }
   return true;
 }

@@ -4,8 +4,8 @@
 
 #include <array>
 #include <deque>
-#include <list>
 #include <optional>
+#include <vector>
 
 #include "leader/pipeline/pending_request.h"
 
@@ -34,8 +34,8 @@ class FairQueue {
   void add_request(PendingRequest&& pending, bool fits_next_batch) {
     const bool is_small = compute_cost(pending) < kTurnCost;
     if (is_small && pending.is_commit) record_small_commit(get_connection(pending));
-    is_small&& fits_next_batch&& turns_.empty() ? output_.push_back(std::move(pending))
-                                                : hold_request(std::move(pending));
+    if (!is_small || !fits_next_batch || !turns_.empty()) return hold_request(std::move(pending));
+    output_.push_back(std::move(pending));
   }
 
   // The log is congested once `available_bytes` have been released.
@@ -54,7 +54,11 @@ class FairQueue {
  private:
   using ConnectionKey = std::pair<OriginId, std::uint32_t>;
   struct Connection {
-    std::list<PendingRequest> requests;
+    bool has_requests() const { return released_count < requests.size(); }
+    PendingRequest& get_next_request() { return requests[released_count]; }
+
+    std::vector<PendingRequest> requests;
+    std::size_t released_count = 0;  // So many of the first requests have been moved.
     std::int64_t balance = 0;
     std::uint64_t last_batch_number = 0;  // Of its last turn.
   };

@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kBlockBytes = (std::size_t{14} << 10) - 64;
 constexpr std::size_t kMaxPackedBytes = kBlockBytes / 4;
 
+constexpr std::size_t kMaxKeptBlockCount = 256;
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 
 std::size_t count_list_bytes(const RequestView& request) {
@@ -134,12 +135,17 @@ PendingRequest RequestPacker::pack_request(proto::CommitRequest& request, const 
   hash_keys(view);
   const std::size_t size = count_packed_words(view) * kWordBytes;
   if (size > kMaxPackedBytes) return wrap_request(copy_request(view));
-  if (!block_ || used_bytes_ + size > kBlockBytes) {
-    block_ = std::make_shared_for_overwrite<std::uint64_t[]>(kBlockBytes / kWordBytes);
-    used_bytes_ = 0;
-  }
+  if (blocks_.empty() || used_bytes_ + size > kBlockBytes) start_block();
   const std::size_t word_index = std::exchange(used_bytes_, used_bytes_ + size) / kWordBytes;
-  return wrap_request(copy_request(view, block_, word_index), size - view.reads.size() - view.read_groups.size());
+  return wrap_request(copy_request(view, blocks_.back(), word_index),
+                      size - view.reads.size() - view.read_groups.size());
+}
+
+void RequestPacker::start_block() {
+  while (!blocks_.empty() && (blocks_.front().use_count() == 1 || blocks_.size() >= kMaxKeptBlockCount))
+    blocks_.pop_front();
+  blocks_.push_back(std::make_shared_for_overwrite<std::uint64_t[]>(kBlockBytes / kWordBytes));
+  used_bytes_ = 0;
 }
 
 void RequestPacker::hash_keys(RequestView& request) {

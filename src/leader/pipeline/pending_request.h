@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -110,8 +111,10 @@ class RequestPacker {
 
  private:
   void hash_keys(RequestView& request);
+  void start_block();
 
-  std::shared_ptr<std::uint64_t[]> block_;
+  // The last one is being filled. The others are kept so that this thread frees them, and not the one that decides.
+  std::deque<std::shared_ptr<std::uint64_t[]>> blocks_;
   std::size_t used_bytes_ = 0;
   std::string written_keys_;
   std::vector<conflict::HashedRead> hashed_reads_;
