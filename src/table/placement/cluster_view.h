@@ -22,6 +22,9 @@ struct ServerView {
   bool is_log_current = false;
   // As a log member or the learner, it has stored no record for dead_server_timeout.
   bool is_log_dead = false;
+  // As a log member or learner, it stores records, but is seconds behind and does not catch up.
+  bool is_log_slow = false;
+  bool was_log_slow = false;  // Now, or recently under this lease.
   // It reports out_of_space. That is an outage, but it still serves reads and copies.
   bool is_disk_full = false;
   // Its free disk space has halved within the last one to two minutes.

@@ -88,6 +88,21 @@ class MemberSelector {
     return std::nullopt;
   }
 
+  // A member that falls behind is no redundancy: after another failure, commits would wait for its whole backlog.
+  std::optional<NameList> select_slow_member_replacement() const {
+    for (const std::string& name : members_) {
+      NameList members = list_other_names(members_, name);
+      if (!view_.get_server(name).is_log_slow || !add_best_candidate(members) ||
+          view_.get_server(*members.rbegin()).was_log_slow ||
+          count_excess_members(members) > count_excess_members(members_)) {
+        continue;
+      }
+      count_probe("log_member_replaced_when_slow");
+      return members;
+    }
+    return std::nullopt;
+  }
+
   // Moves one member out of a failure domain whose loss would leave no quorum.
   std::optional<NameList> select_zone_repair() const {
     const int excess_count = count_excess_members(members_);
@@ -109,6 +124,7 @@ class MemberSelector {
       if (find_server(*view_.topology, name)->is_log_only() || !add_best_candidate(members)) continue;
       const proto::Server& candidate = *find_server(*view_.topology, *members.rbegin());
       if (!candidate.is_log_only() || candidate.log_outage_ms() != 0 ||
+          view_.get_server(candidate.name()).was_log_slow ||
           count_excess_members(members) > count_excess_members(members_)) {
         continue;
       }
@@ -150,7 +166,7 @@ class MemberSelector {
       const std::string& name = server.name();
       if (!view_.is_eligible(name) || contains_name(members_, name) || contains_name(members, name)) continue;
       const auto& status = view_.get_server(name).status;
-      const bool has_failed = server.log_outage_ms() != 0;
+      const bool has_failed = server.log_outage_ms() != 0 || view_.get_server(name).was_log_slow;
       std::uint64_t order = status ? status->shards_size() : 0;
       if (has_failed) order = XXH3_64bits_withSeed(name.data(), name.size(), view_.topology->index());
       const std::tuple rank(member_domains.count_servers(domains_.get_domain(name)), has_failed, !server.is_log_only(),
@@ -190,6 +206,7 @@ void start_automatic_change(const ClusterView& view, proto::Topology& next) {
     members = selector.select_resized_members(count);
   if (members) count_probe("log_resize_started");
   if (!members) members = selector.select_replacement();
+  if (!members) members = selector.select_slow_member_replacement();
   if (!members) members = selector.select_zone_repair();
   if (!members) members = selector.select_log_only_replacement();
   if (members) start_change(*members, next);
@@ -203,6 +220,12 @@ void enter_joint_topology(const ClusterView& view, proto::Topology& next) {
       2 * dead_count >= final_members.size()) {
     count_probe("log_replacement_canceled");
     LOG_WARNING("canceling the change of the log members to {}: servers are dead or draining",
+                fmt::join(final_members, ", "));
+    return cancel_change(next);
+  }
+  const auto is_slow = [&](const std::string& name) { return view.get_server(name).is_log_slow; };
+  if (std::ranges::any_of(learners, is_slow) && std::ranges::any_of(next.log_outgoing(), is_slow)) {
+    LOG_WARNING("canceling the change of the log members to {}: the new one falls behind too",
                 fmt::join(final_members, ", "));
     return cancel_change(next);
   }

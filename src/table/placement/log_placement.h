@@ -7,7 +7,8 @@
 namespace tillerkv {
 
 // Takes the next step of the change in progress, if the current replicas are a quorum after it. Otherwise starts a
-// change that resizes the log, replaces a dead or draining member, or lets the log tolerate the loss of a zone (I17).
+// change that resizes the log, replaces a dead, draining or slow member, or lets the log tolerate the loss of a zone
+// (I17).
 void plan_log_members(const ClusterView& view, proto::Topology& next);
 
 // These two record an operator's request in `next`, which stays unchanged if the request has already taken effect.

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kMinStallDuration = 2s;
 // One outage causes about this many topology records at most.
 constexpr int kRecordsPerOutage = 15;
+// Above kMinStallDuration, so that no single pause reaches it.
+constexpr Duration kMaxLogLag = 3s;
+// A server whose log was slow gets another trial after this many times the dead_server_timeout.
+constexpr int kSlowLogRetryFactor = 10;
 
 std::uint64_t round_outage_ms(Duration duration, const ManagementOptions& options) {
   const Duration step = std::max<Duration>(
@@ -36,6 +40,19 @@ Duration StallTimer::get_duration() const {
   return inherited_duration_ + (is_stalled() ? sample_time_ - *start_time_ : Duration());
 }
 
+void LagDetector::add_sample(std::uint64_t index, std::uint64_t commit_index, Instant now) {
+  samples_.push_back({index, commit_index, now});
+  while (samples_.size() > 1 && now - samples_[1].time >= kMaxLogLag) samples_.pop_front();
+}
+
+bool LagDetector::is_falling_behind() const {
+  if (samples_.empty()) return false;
+  const Sample& oldest = samples_.front();
+  const Sample& newest = samples_.back();
+  return newest.time - oldest.time >= kMaxLogLag && newest.index < oldest.commit_index &&
+         newest.index + oldest.commit_index < newest.commit_index + oldest.index;
+}
+
 OutageTracker::OutageTracker(const proto::Server& server)
     : row_timer_(std::chrono::milliseconds(server.outage_ms())),
       log_timer_(std::chrono::milliseconds(server.log_outage_ms())) {}
@@ -56,6 +73,14 @@ void OutageTracker::sample_log(bool is_assigned, std::optional<std::uint64_t> du
                                Instant now) {
   if (!std::exchange(was_log_assigned_, is_assigned) && is_assigned) log_timer_ = StallTimer();
   if (is_assigned) log_timer_.add_sample(durable_index, commit_index, now);
+  log_sample_time_ = now;
+  // The lag after an outage counts only if it does not shrink. The index is 0 until a new connection has replied.
+  if (!is_assigned || durable_index.value_or(0) == 0 || log_timer_.is_stalled()) {
+    log_lag_ = LagDetector();
+    return;
+  }
+  log_lag_.add_sample(*durable_index, commit_index, now);
+  if (log_lag_.is_falling_behind()) slow_log_time_ = now;
 }
 
 void OutageTracker::describe_outages(const ManagementOptions& options, ServerView& server) const {
@@ -75,6 +100,9 @@ void OutageTracker::describe_outages(const ManagementOptions& options, ServerVie
   server.is_stalled = row_timer_.is_stalled();
   server.is_log_current = server.is_log_current && !log_timer_.is_stalled();
   server.is_log_dead = has_expired(log_timer_) && !server.is_in_maintenance;
+  server.is_log_slow = log_lag_.is_falling_behind() && !server.is_in_maintenance;
+  server.was_log_slow =
+      slow_log_time_ && log_sample_time_ - *slow_log_time_ < kSlowLogRetryFactor * options.dead_server_timeout;
   server.recorded_outage_ms = round_outage_ms(row_timer_.get_duration(), options);
   server.recorded_log_outage_ms = round_outage_ms(log_timer_.get_duration(), options);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "table/placement/cluster_view.h"
@@ -26,6 +27,22 @@ class StallTimer {
   Instant sample_time_;
 };
 
+// Detects that a log index advances, but is seconds behind the commit index and comes no closer to it.
+class LagDetector {
+ public:
+  void add_sample(std::uint64_t index, std::uint64_t commit_index, Instant now);
+  bool is_falling_behind() const;
+
+ private:
+  struct Sample {
+    std::uint64_t index;
+    std::uint64_t commit_index;
+    Instant time;
+  };
+
+  std::deque<Sample> samples_;  // Only the first can be older than the tolerated lag.
+};
+
 // Detects that the rows or the log of one table server make no progress, whether or not the server answers. The
 // durations pass to the next lease holder through the topology. Performs no I/O.
 class OutageTracker {
@@ -46,6 +63,9 @@ class OutageTracker {
   StallTimer source_timer_;
   StallTimer log_timer_;  // Keeps its last duration while the server is neither a log member nor the learner.
   bool was_log_assigned_ = true;
+  LagDetector log_lag_;
+  Instant log_sample_time_;
+  std::optional<Instant> slow_log_time_;  // When log_lag_ last detected a lag.
 };
 
 }  // namespace tillerkv

@@ -7,20 +7,17 @@
 namespace tillerkv::simulation {
 namespace {
 
-class LogCatchUpTest : public Scenario {
+class LogLoadTest : public Scenario {
  protected:
   static constexpr int kLoadBytesPerSecond = 2'000'000;
-  static constexpr Duration kAbsenceDuration = 3s;
 
-  void SetUp() override {
+  void start_tables(int table_count) {
     ClusterOptions options = get_default_options();
+    options.table_count = table_count;
     options.table.log.storage.segment_bytes = 4 << 20;
     options.node.store.retained_log_bytes = 1 << 20;
     start_cluster(options, /*has_workload=*/false);
     database_ = connect_client(get_follower());
-    get_cluster().kill_process(get_table(0));
-    run_load(kAbsenceDuration);
-    get_cluster().start_process(get_table(0));
   }
 
   // Commits incompressible values at kLoadBytesPerSecond, and returns the highest latency in milliseconds.
@@ -45,6 +42,58 @@ class LogCatchUpTest : public Scenario {
  private:
   std::optional<Database> database_;
 };
+
+class LogCatchUpTest : public LogLoadTest {
+ protected:
+  static constexpr Duration kAbsenceDuration = 3s;
+
+  void SetUp() override {
+    start_tables(3);
+    get_cluster().kill_process(get_table(0));
+    run_load(kAbsenceDuration);
+    get_cluster().start_process(get_table(0));
+  }
+};
+
+// Table 3 is a spare.
+class SlowLogMemberTest : public LogLoadTest {
+ protected:
+  void SetUp() override { start_tables(4); }
+
+  void limit_input(const Machine& table, double load_fraction) {
+    for (const Machine* machine : get_cluster().get_machines()) {
+      if (machine == &table) continue;
+      get_network().set_bandwidth(machine->address, table.address, load_fraction * kLoadBytesPerSecond);
+    }
+  }
+};
+
+TEST_F(SlowLogMemberTest, IsReplacedBeforeSecondFault) {
+  limit_input(get_table(0), 0.4);
+  EXPECT_LT(run_load(9s), 100);
+  get_cluster().kill_process(get_table(1));
+  EXPECT_LT(run_load(1s), 100);
+  limit_input(get_table(0), 0);
+}
+
+TEST_F(SlowLogMemberTest, StaysIfItCatchesUpAfterPause) {
+  limit_input(get_table(0), 1.5);
+  run_load(500ms);
+  get_table(0).host->set_paused(true);
+  run_load(5s);
+  get_table(0).host->set_paused(false);
+  run_load(5s);
+  EXPECT_EQ(probe_counts["log_member_replaced_when_slow"], 0);
+  limit_input(get_table(0), 0);
+}
+
+TEST_F(SlowLogMemberTest, SpareThatIsSlowTooIsTriedOnce) {
+  for (const int index : {0, 3}) limit_input(get_table(index), 0.4);
+  run_load(14s);
+  EXPECT_EQ(probe_counts["log_member_replaced_when_slow"], 1);
+  EXPECT_THAT(get_monitor().get_log_status(get_table(1)).topology().log_learners(), testing::IsEmpty());
+  for (const int index : {0, 3}) limit_input(get_table(index), 0);
+}
 
 TEST_F(LogCatchUpTest, SecondFaultOneSecondAfterReturnStallsNoCommit) {
   EXPECT_LT(run_load(1s), 100);
