@@ -1,3 +1,5 @@
+find_library(lz4_LIBRARY liblz4.a REQUIRED)
+
 add_subdirectory(client)
 add_subdirectory(rows)
 add_subdirectory(log)

@@ -1,4 +1,4 @@
-tillerkv_add_library(table_client tillerkv_store)
+tillerkv_add_library(table_client tillerkv_store ${lz4_LIBRARY})
 
 # The placement runs in the lease holder's client, and the two directories depend on each other.
 file(GLOB placement_sources CONFIGURE_DEPENDS ../placement/*.cpp)

@@ -62,10 +62,10 @@ proto::Holder describe_process(const std::string& address, std::uint64_t incarna
 
 }  // namespace
 
-QuorumLease::QuorumLease(EventLoop& loop, PlacementThreads* placement, ReplicaDiscovery& discovery,
-                         QuorumLogReader& reader, const StoreOptions& options)
+QuorumLease::QuorumLease(EventLoop& loop, HolderThreads* threads, ReplicaDiscovery& discovery, QuorumLogReader& reader,
+                         const StoreOptions& options)
     : loop_(loop),
-      placement_(placement),
+      threads_(threads),
       discovery_(discovery),
       reader_(reader),
       options_(options),
@@ -105,7 +105,7 @@ void QuorumLease::update_probe() {
 }
 
 std::uint64_t QuorumLease::acquire_lease(Holder& holder, bool is_successor) {
-  CHECK(placement_ && !election_ && !log_);
+  CHECK(threads_ && !election_ && !log_);
   holder_ = &holder;
   const std::uint64_t commit_index = discovery_.get_commit_point().index;
   if (std::exchange(election_commit_index_, commit_index) != commit_index) reply_timeout_ = {};
@@ -125,7 +125,7 @@ void QuorumLease::handle_election_result(const Result<ElectionResult>& result) {
   election_.reset();
   reader_.adopt_tail(*result);
   auto writer = std::make_unique<LogWriter>(
-      loop_, discovery_, process_, options_, *result, reader_.get_adopted_tail(),
+      loop_, threads_->compression_loop, discovery_, process_, options_, *result, reader_.get_adopted_tail(),
       LogWriter::Handlers{.handle_progress = [this] { handle_writer_progress(); },
                           .handle_failure = [this](const std::string& reason) { handle_writer_failure(reason); }});
   log_ = std::make_unique<QuorumLog>(loop_, std::move(writer), start_probe());
@@ -141,7 +141,7 @@ void QuorumLease::deliver_tail() {
 // Each call of the holder may release the lease.
 void QuorumLease::handle_writer_progress() {
   if (!log_->get_manager()) {
-    log_->start_management(*placement_, discovery_, options_.management, shard_ages_);
+    log_->start_management(threads_->placement, discovery_, options_.management, shard_ages_);
     reader_.add_commit_hint(log_->get_commit_point());
   }
   log_->get_manager()->handle_commit();

@@ -10,11 +10,19 @@
 
 namespace tillerkv {
 
+// What the holder of the lease runs beside its own loop.
+struct HolderThreads {
+  explicit HolderThreads(Host& host) : placement(host), compression_loop(host.create_loop("log-compress")) {}
+
+  PlacementThreads placement;
+  EventLoop& compression_loop;
+};
+
 // The lease as a quorum of log replicas grants it. An attempt is an Election, and its success a QuorumLog.
 class QuorumLease : public Lease {
  public:
-  // Without `placement`, the lease can only be watched.
-  QuorumLease(EventLoop& loop, PlacementThreads* placement, ReplicaDiscovery& discovery, QuorumLogReader& reader,
+  // Without `threads`, the lease can only be watched.
+  QuorumLease(EventLoop& loop, HolderThreads* threads, ReplicaDiscovery& discovery, QuorumLogReader& reader,
               const StoreOptions& options);
 
   const LeaseView& get_view() const override { return view_; }
@@ -50,7 +58,7 @@ class QuorumLease : public Lease {
   void fail_lease(std::string reason);
 
   EventLoop& loop_;
-  PlacementThreads* placement_;
+  HolderThreads* threads_;
   ReplicaDiscovery& discovery_;
   QuorumLogReader& reader_;
   const StoreOptions& options_;

@@ -22,8 +22,8 @@ class QuorumStore : public Store, private NodeRegistry {
              .handle_link_reset = [this](const std::string& name) { lease_.handle_link_reset(name); },
              .handle_message = [this](const std::string& name,
                                       proto::Message& message) { return lease_.handle_message(name, message); }}),
-        placement_(use == StoreUse::lease ? std::make_unique<PlacementThreads>(host) : nullptr),
-        lease_(loop, placement_.get(), discovery_, log_reader_, options_) {}
+        threads_(use == StoreUse::lease ? std::make_unique<HolderThreads>(host) : nullptr),
+        lease_(loop, threads_.get(), discovery_, log_reader_, options_) {}
 
   Lease& get_lease() override { return lease_; }
   LogReader& get_log_reader() override { return log_reader_; }
@@ -70,7 +70,7 @@ class QuorumStore : public Store, private NodeRegistry {
   TableRowReader rows_{loop_, discovery_};
   WatchRouter watches_{loop_, discovery_};
   QuorumLogReader log_reader_{loop_, discovery_, rows_, [this] { lease_.update_probe(); }};
-  std::unique_ptr<PlacementThreads> placement_;
+  std::unique_ptr<HolderThreads> threads_;
   QuorumLease lease_;
   TableAdministration administration_{discovery_, lease_, rows_};
   std::optional<FullLogTrimmer> trimmer_;

@@ -26,6 +26,9 @@ struct StoreOptions {
   // the fastest quorum of all members has the lower latency. A 4-core leader must reach it while it sends every copy.
   // See journal/leader-link.md.
   double min_relay_bytes_per_second = 32e6;
+  // From this size on, records are compressed for the links to the log replicas. Records are this large only at a high
+  // rate, behind a backlog or with large values. See journal/log-compression.md.
+  std::size_t min_compressed_record_bytes = std::size_t{16} << 10;
   ManagementOptions management;
 };
 

@@ -1,1 +1,1 @@
-tillerkv_add_library(log tillerkv_protocol)
+tillerkv_add_library(log tillerkv_protocol ${lz4_LIBRARY})

@@ -4,6 +4,7 @@
 #include "common/test_hooks.h"
 #include "protocol/fork_detection.h"
 #include "protocol/restore_state.h"
+#include "table/log/record_expansion.h"
 #include "table/log/request_validation.h"
 
 namespace tillerkv {
@@ -96,10 +97,12 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
         return {};
       }
       if (message.append_request().is_relayed()) {
+        RETURN_IF_ERROR(expand_records(*message.mutable_append_request()));
         handle_relayed_append(*message.mutable_append_request());
         return {};
       }
       if (message.append_request().epoch() == state_.promised_epoch()) relay_sender_.relay_append(message);
+      RETURN_IF_ERROR(expand_records(*message.mutable_append_request()));
       return handle_append(id, *message.mutable_append_request());
     case proto::Message::kVoteRequest:
       handle_vote(id, message.vote_request());

@@ -71,6 +71,7 @@ void vary_node_options(SimulatedRandom& random, SimulatedNodeOptions& node) {
   vary_value(random, node.store.replica_window_bytes, 100, 10'000);
   node.store.catch_up_window_bytes = node.store.replica_window_bytes / 16;
   if (random.draw_bool(0.5)) node.store.min_relay_bytes_per_second = 0;
+  vary_value(random, node.store.min_compressed_record_bytes, 50, 2'000);
   LeaderOptions& leader = node.leader;
   vary_value(random, leader.conflict_retention, 50ms, 2s);
   vary_value(random, leader.conflict_memory_bytes, 2'000, 1'000'000);
@@ -118,6 +119,8 @@ ClusterOptions get_default_options() {
   options.table.shard.read_thread_count = 2;
   options.table.shard.flush_interval = 500ms;
   options.node.store.recovery_delay = 300ms;
+  // Scenarios load the links with values of one repeated byte.
+  options.node.store.min_compressed_record_bytes = kMaxFrameBytes;
   options.node.store.absent_server_delay = 2s;
   options.workload.player_count = 8;
   options.workload.actions_per_second = 50;

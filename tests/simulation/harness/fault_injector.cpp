@@ -6,6 +6,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
+#include "table/log/record_expansion.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -35,9 +36,9 @@ bool is_granted_vote(const SimulatedFrame& frame) {
 template <bool is_topology>
 bool is_special_append(const SimulatedFrame& frame) {
   if (!has_type<Message::kAppendRequest>(frame)) return false;
-  const Message message = frame.decode_message();
-  const proto::AppendRequest& request = message.append_request();
-  if (request.records().empty()) return false;
+  Message message = frame.decode_message();
+  proto::AppendRequest& request = *message.mutable_append_request();
+  if (request.records().empty() || !expand_records(request)) return false;
   if (!is_topology) return request.previous_epoch() < request.epoch();
   return (*LogRecord::parse(request.records(0)))->changes_topology();
 }

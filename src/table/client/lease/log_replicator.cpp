@@ -6,6 +6,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/borrowed_strings.h"
+#include "protocol/cluster_version.h"
 
 namespace tillerkv {
 namespace {
@@ -20,13 +21,21 @@ constexpr Duration kDirectDuration = 50ms;
 
 }  // namespace
 
-void LogReplicator::record_append(std::size_t bytes) { has_new_large_record_ |= bytes > kMaxRequestBytes; }
+void LogReplicator::record_append(const LogRecordPtr& record) {
+  has_new_large_record_ |= record->get_bytes().size() > kMaxRequestBytes;
+  compress_record(record);
+}
+
+void LogReplicator::compress_record(const LogRecordPtr& record) {
+  if (log_.get_last().cluster_version >= kClusterVersion5) compressor_.submit_record(record);
+}
 
 void LogReplicator::flush_records() {
   // Each copy of a very large record takes milliseconds, so each gets its own iteration of the loop.
   if (std::exchange(has_new_large_record_, false)) return schedule_flush_();
   for (bool has_more = relay_.is_load_high() && log_.is_established(); has_more;) has_more = relay_records();
-  flushed_index_ = log_.get_last().index;
+  flushed_index_ = std::max(flushed_index_, log_.get_first_index() - 1);
+  while (flushed_index_ < log_.get_last().index && !compressor_.is_pending(flushed_index_ + 1)) ++flushed_index_;
   for (auto& [name, progress] : membership_.get_replicas()) {
     if (progress.is_matched && discovery_.find_replica(name) && send_records(name, progress)) {
       schedule_flush_();
@@ -59,7 +68,9 @@ bool LogReplicator::send_records(const std::string& name, ReplicaProgress& progr
       has_large_record |= record->get_bytes().size() > kMaxRequestBytes;
       // A catch-up frees its record when it is asked for the next one.
       const bool is_in_tail = record->get_header().index >= log_.get_first_index();
-      records.add_string(is_in_tail ? record->get_bytes() : copies.emplace_front(record->get_bytes()));
+      compressor_.add_to_request(record->get_header().index,
+                                 is_in_tail ? record->get_bytes() : copies.emplace_front(record->get_bytes()), records,
+                                 request);
       progress.record_send(*record);
       if (pacer) pacer->record_send(record->get_bytes().size());
     }
@@ -103,7 +114,7 @@ bool LogReplicator::relay_records() {
   std::uint64_t last_index = flushed_index_;
   for (std::size_t bytes = 0; last_index < log_.get_last().index; ++last_index) {
     bytes += log_.get_record(last_index + 1).get_bytes().size();
-    if (bytes > kMaxRequestBytes) break;
+    if (bytes > kMaxRequestBytes || compressor_.is_pending(last_index + 1)) break;
   }
   const auto needs_request = [&](const Member* member) {
     return flushed_index_ < last_index || member->second.sent_commit_index < log_.get_commit_index();
@@ -115,7 +126,7 @@ bool LogReplicator::relay_records() {
   BorrowedStrings records(*request.mutable_records());
   for (std::uint64_t index = flushed_index_ + 1; index <= last_index; ++index) {
     const LogRecord& record = log_.get_record(index);
-    records.add_string(record.get_bytes());
+    compressor_.add_to_request(index, record.get_bytes(), records, request);
     for (Member* member : members) {
       member->second.record_send(record, member == source ? std::string_view() : source->first);
     }
@@ -156,7 +167,7 @@ void LogReplicator::rewind_relayed_records() {
 
 const LogRecord* LogReplicator::find_next_record(ReplicaProgress& progress) const {
   const std::uint64_t index = progress.sent_index + 1;
-  if (index > log_.get_last().index) return nullptr;
+  if (index > log_.get_last().index || compressor_.is_pending(index)) return nullptr;
   // Until `epoch_start` is committed, every record that a replica lacks may be uncommitted.
   const std::size_t uncommitted_bytes =
       log_.is_established() ? log_.get_uncommitted_bytes() : options_.replica_window_bytes;
@@ -173,8 +184,12 @@ void LogReplicator::update_catch_up(const std::string& name, ReplicaProgress& pr
   } else if (!progress.catch_up) {
     count_probe("log_catch_up_started");
     progress.fetch_id = 0;
-    progress.catch_up = std::make_unique<ReplicaCatchUp>(loop_, discovery_, next_index, log_.get_commit_point(),
-                                                         options_.catch_up_window_bytes, schedule_flush_);
+    progress.catch_up =
+        std::make_unique<ReplicaCatchUp>(loop_, discovery_, next_index, log_.get_commit_point(),
+                                         options_.catch_up_window_bytes, [this](std::span<const LogRecordPtr> records) {
+                                           for (const LogRecordPtr& record : records) compress_record(record);
+                                           schedule_flush_();
+                                         });
   }
   if (!progress.catch_up) return;
   auto base = progress.catch_up->take_base(progress.sent_index, log_.get_trim_index(), log_.get_commit_index());

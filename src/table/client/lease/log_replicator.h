@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "table/client/lease/lease_renewer.h"
+#include "table/client/lease/record_compressor.h"
 #include "table/client/lease/relay_planner.h"
 #include "table/client/lease/replication_pacer.h"
 
@@ -14,9 +15,9 @@ namespace tillerkv {
 class LogReplicator {
  public:
   // `schedule_flush` must lead to a later call of flush_records. Fetches have IDs above `last_fetch_id`.
-  LogReplicator(EventLoop& loop, const ReplicaDiscovery& discovery, const StoreOptions& options, const EpochLog& log,
-                LogMembership& membership, LeaseRenewer& renewer, ReplicationPacer& pacer, std::uint64_t last_fetch_id,
-                std::function<void()> schedule_flush)
+  LogReplicator(EventLoop& loop, EventLoop& compression_loop, const ReplicaDiscovery& discovery,
+                const StoreOptions& options, const EpochLog& log, LogMembership& membership, LeaseRenewer& renewer,
+                ReplicationPacer& pacer, std::uint64_t last_fetch_id, std::function<void()> schedule_flush)
       : loop_(loop),
         discovery_(discovery),
         options_(options),
@@ -25,9 +26,11 @@ class LogReplicator {
         renewer_(renewer),
         pacer_(pacer),
         last_fetch_id_(last_fetch_id),
-        schedule_flush_(std::move(schedule_flush)) {}
+        schedule_flush_(std::move(schedule_flush)),
+        compressor_(loop, compression_loop, options.min_compressed_record_bytes, schedule_flush_) {}
 
-  void record_append(std::size_t bytes);
+  // Call it when `record` is in the log.
+  void record_append(const LogRecordPtr& record);
   // Sends the new records and the commit index, within each replica's window.
   void flush_records();
   Result<void> handle_fetch_reply(proto::FetchReply& reply);
@@ -51,6 +54,7 @@ class LogReplicator {
   bool relay_records();
   Members list_relay_members() const;
   const Member* select_source(const Members& members);
+  void compress_record(const LogRecordPtr& record);
   void send_positions();
   void record_transfers(const std::string& name, ReplicaProgress& progress);
   void update_catch_up(const std::string& name, ReplicaProgress& progress);
@@ -69,6 +73,7 @@ class LogReplicator {
   ReplicationPacer& pacer_;
   std::uint64_t last_fetch_id_;
   std::function<void()> schedule_flush_;
+  RecordCompressor compressor_;
   RelayPlanner relay_{options_.min_relay_bytes_per_second};
   std::size_t relay_count_ = 0;      // Of requests with records. It rotates the source.
   std::uint64_t flushed_index_ = 0;  // The last record of the previous flush or relayed request.

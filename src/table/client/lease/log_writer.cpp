@@ -24,8 +24,9 @@ int count_processes(const ReplicaDiscovery& discovery) {
 
 }  // namespace
 
-LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder holder, const StoreOptions& options,
-                     const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers)
+LogWriter::LogWriter(EventLoop& loop, EventLoop& compression_loop, ReplicaDiscovery& discovery, proto::Holder holder,
+                     const StoreOptions& options, const ElectionResult& election,
+                     std::span<const LogRecordPtr> adopted_tail, Handlers handlers)
     : loop_(loop),
       discovery_(discovery),
       handlers_(std::move(handlers)),
@@ -33,7 +34,7 @@ LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder
       membership_(loop, discovery, options, log_, election),
       renewer_(loop, discovery, options, log_, membership_, std::move(holder), election.round_trip),
       pacer_(loop, options, log_, membership_),
-      replicator_(loop, discovery, options, log_, membership_, renewer_, pacer_, fetch_id_base_,
+      replicator_(loop, compression_loop, discovery, options, log_, membership_, renewer_, pacer_, fetch_id_base_,
                   [this] { schedule_flush(); }),
       disk_timeout_(election.disk_timeout),
       recovery_progress_time_(loop.get_time()),
@@ -94,11 +95,11 @@ void LogWriter::append_topology_record(proto::Topology topology, RecordHeader he
   membership_.set_topology(std::make_shared<proto::Topology>(std::move(topology)));
 }
 
-void LogWriter::append_record(LogRecordPtr record) {
-  replicator_.record_append(record->get_bytes().size());
+void LogWriter::append_record(const LogRecordPtr& record) {
   pacer_.record_append(record->get_bytes().size());
   backlog_.record_append(record->get_header().index, record->get_bytes().size());
-  log_.append_record(std::move(record));
+  log_.append_record(record);
+  replicator_.record_append(record);
   schedule_flush();
 }
 

@@ -21,8 +21,9 @@ class LogWriter : public LogControl {
   };
 
   // `adopted_tail` is empty, or ends with the last record of the adopted log. It spares a lagging voter a fetch.
-  LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder holder, const StoreOptions& options,
-            const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers);
+  LogWriter(EventLoop& loop, EventLoop& compression_loop, ReplicaDiscovery& discovery, proto::Holder holder,
+            const StoreOptions& options, const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail,
+            Handlers handlers);
 
   void handle_append_reply(const std::string& name, const proto::AppendReply& reply);
   Result<void> handle_fetch_reply(proto::FetchReply& reply) { return replicator_.handle_fetch_reply(reply); }
@@ -61,7 +62,7 @@ class LogWriter : public LogControl {
  private:
   RecordHeader create_batch_header(Version last_version, std::uint64_t history_time_ms);
   void append_topology_record(proto::Topology topology, RecordHeader header, std::string_view entries);
-  void append_record(LogRecordPtr record);
+  void append_record(const LogRecordPtr& record);
   void schedule_flush();
   void flush_messages();
   void start_verifications();

@@ -13,7 +13,7 @@ constexpr std::uint64_t kMinWindowBytes = std::uint64_t{512} << 10;
 
 ReplicaCatchUp::ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& discovery, std::uint64_t next_index,
                                const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
-                               std::function<void()> handle_input)
+                               InputHandler handle_input)
     : discovery_(discovery),
       handle_input_(std::move(handle_input)),
       follower_(loop, discovery,
@@ -27,13 +27,13 @@ ReplicaCatchUp::ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& discover
                      [this](const proto::LogBase& base) {
                        base_ = base;
                        records_.clear();
-                       handle_input_();
+                       handle_input_({});
                      },
                  .handle_records =
                      [this](std::span<const LogRecordPtr> records) {
                        records_.insert(records_.end(), records.begin(), records.end());
                        follower_.set_paused(true);
-                       handle_input_();
+                       handle_input_(records);
                      }}) {
   follower_.add_commit_hint(commit_point);
 }

@@ -10,10 +10,11 @@ namespace tillerkv {
 // has in memory. It uses a connection of its own, so it delays no acknowledgement, and buffers two follower windows.
 class ReplicaCatchUp {
  public:
-  // Calls `handle_input` when records or a base have arrived.
+  // Receives the records that have arrived, or none for a base.
+  using InputHandler = std::function<void(std::span<const LogRecordPtr>)>;
+
   ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& discovery, std::uint64_t next_index,
-                 const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
-                 std::function<void()> handle_input);
+                 const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes, InputHandler handle_input);
 
   // Returns, once, the base that precedes the buffered records, if it is after `sent_index`. Fails if the records
   // before it are not known to be trimmed; the catch-up is then unusable. `trim_index` and `commit_index` are the lease
@@ -25,7 +26,7 @@ class ReplicaCatchUp {
 
  private:
   const ReplicaDiscovery& discovery_;
-  std::function<void()> handle_input_;
+  InputHandler handle_input_;
   std::optional<proto::LogBase> base_;
   std::deque<LogRecordPtr> records_;
   LogFollower follower_;
