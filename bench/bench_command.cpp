@@ -72,17 +72,26 @@ void add_session_options(CLI::App& command, BenchOptions& options) {
   command.add_flag("--sessions", options.uses_sessions, "Give each actor its own client ID and session");
   auto* cached = command.add_flag("--cached-sessions", options.caches_sessions,
                                   "Give each actor a session that caches its rows and pipelines its commits");
-  command.add_option("--pipeline-depth", options.pipeline_depth, "Pending commits of each cached session")
-      ->check(CLI::Range(std::size_t{1}, kMaxPipelineDepth))
-      ->needs(cached);
-  auto* leases = command
-                     .add_flag("--owner-leases", options.uses_owner_leases,
-                               "Run each part as an engine with one thread, which takes over actors of failed ones")
-                     ->needs(cached)
-                     ->excludes("--threads", "--concurrency", "--single-actor", "--snapshot-rate");
+  command
+      .add_option("--pipeline-depth", options.pipeline_depth, "Pending commits of each cached session or hosted actor")
+      ->check(CLI::Range(std::size_t{1}, kMaxPipelineDepth));
+  command
+      .add_flag("--owner-leases", options.uses_owner_leases,
+                "Run each part as an engine with one thread, which takes over actors of failed ones")
+      ->needs(cached)
+      ->excludes("--threads", "--concurrency", "--single-actor", "--snapshot-rate");
+  auto* hosts = command
+                    .add_flag("--actor-hosts", options.uses_actor_hosts,
+                              "Run each part as an actor host with one thread, whose caches load under traffic")
+                    ->excludes("--sessions", "--cached-sessions", "--threads", "--concurrency", "--single-actor",
+                               "--snapshot-rate");
   command.add_option("--lease-ttl", options.lease_ttl_seconds, "Seconds after which a silent engine loses its actors")
-      ->check(CLI::Range(0.1, 600.0))
-      ->needs(leases);
+      ->check(CLI::Range(0.1, 600.0));
+  command
+      .add_option("--churn", options.churn_rate,
+                  "Actors per second, over all parts, that are deactivated after an action")
+      ->check(CLI::Range(0.0, 1e8))
+      ->needs(hosts);
 }
 
 void add_report_options(CLI::App& command, BenchOptions& options) {
@@ -90,15 +99,23 @@ void add_report_options(CLI::App& command, BenchOptions& options) {
                      "Write throughput and latency in 10 ms steps to this CSV file");
   command.add_option("--fault-times", options.fault_times_path,
                      "File that is read after the run; each line is a fault: UNIX_TIME [FAILED_NODE_ADDRESS...]");
+  command.add_option("--fault-margin-ms", options.fault_margin_ms, "How long each fault follows its time in that file")
+      ->check(CLI::Range(0.0, 1e4));
   command.add_option("--recovery-limit-ms", options.recovery_limit_ms, "A p99 at or below this counts as recovered")
       ->check(CLI::Range(0.0, 1e6));
   command.add_option("--server-pids", options.server_pids, "Processes whose CPU time per commit is reported")
       ->delimiter(',');
 }
 
-Result<cli::ExitCode> execute_command(BenchOptions options, bool is_json) {
+Result<cli::ExitCode> execute_command(const CLI::App& command, BenchOptions options, bool is_json) {
+  if (command.count("--pipeline-depth") > 0 && !options.caches_sessions && !options.uses_actor_hosts) {
+    return make_error(ErrorCode::invalid_argument, "--pipeline-depth requires --cached-sessions or --actor-hosts");
+  }
+  if (command.count("--lease-ttl") > 0 && !options.has_engines()) {
+    return make_error(ErrorCode::invalid_argument, "--lease-ttl requires --owner-leases or --actor-hosts");
+  }
   if (options.caches_sessions) options.uses_sessions = true;
-  if (options.uses_owner_leases) options.thread_count = 1;
+  if (options.has_engines()) options.thread_count = 1;
   if (options.has_single_actor) options.thread_count = options.concurrency = 1;
   const Result<cli::Json> report = bench::run_benchmark(options);
   RETURN_IF_ERROR(report);
@@ -120,7 +137,7 @@ void add_bench_command(CLI::App& app) {
   add_traffic_options(command, *options);
   add_session_options(command, *options);
   add_report_options(command, *options);
-  cli::set_action(command, [options](bool is_json) { return execute_command(*options, is_json); });
+  cli::set_action(command, [&command, options](bool is_json) { return execute_command(command, *options, is_json); });
 }
 
 }  // namespace tillerkv

@@ -1,4 +1,4 @@
-"""The engines of `tillerkv bench --owner-leases`: one process for each node of a local cluster."""
+"""The engines of `tillerkv bench --actor-hosts` or `--owner-leases`: one process for each node of a local cluster."""
 
 import collections
 import contextlib
@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterable, Iterator
 
 from bench.local_cluster import Json, LocalCluster, Server, read_report
+
+ENGINE_OPTIONS = {"--actor-hosts", "--owner-leases"}
 
 
 def merge_reports(reports: list[Json]) -> Json:
@@ -46,11 +48,17 @@ class Engines:
             faults = [report["faults"][index] for address, report in reports.items() if address not in failed]
             takeovers = [fault for fault in faults if fault["actor_takeover_ms"] is not None] or faults
             # An engine that has lost its actors in an earlier fault has long intervals between its commits.
-            earlier_failed = set().union(*self.failed_addresses[: index + 1])
+            # An actor host joins again.
+            first_index = index if merged["mode"] == "actor-hosts" else 0
+            earlier_failed = set().union(*self.failed_addresses[first_index : index + 1])
             stalls = [report["faults"][index] for address, report in reports.items() if address not in earlier_failed]
             merged["faults"].append(
                 merge_reports(takeovers)
-                | {field: value for field, value in merge_reports(stalls or faults).items() if "stall" in field}
+                | {
+                    field: value
+                    for field, value in merge_reports(stalls or faults).items()
+                    if "stall" in field or "player" in field
+                }
             )
         fault_counts = collections.Counter(address for failed in self.failed_addresses for address in failed)
         merged["lost_healthy_lease_count"] = sum(

@@ -19,7 +19,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from bench.engines import Engines, start_engines
+from bench.engines import ENGINE_OPTIONS, Engines, start_engines
 from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read_report, start_cluster
 
 FAULT_SECONDS = 1.5
@@ -27,7 +27,7 @@ WARM_UP_SECONDS = 4.0
 SETTLE_TIMEOUT_SECONDS = 600
 BUSY_LOOP = ("sh", "-c", "while :; do :; done")
 SUMMARIZED_FIELDS = ("stall_ms", "recovery_ms", "surviving_recovery_ms", "p99_before_ms")
-TAKEOVER_FIELDS = ("lease_end_ms", "actor_takeover_ms", "taken_over_actor_count")
+TAKEOVER_FIELDS = ("lease_end_ms", "actor_takeover_ms", "taken_over_actor_count", "taken_over_group_count")
 
 
 def drop_packets(servers: list[Server], *port_fields: str, handle_start: Callable[[], None] = lambda: None) -> None:
@@ -156,8 +156,9 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
     cluster.wait_until_healthy(needs_history=False, timeout=SETTLE_TIMEOUT_SECONDS)
     with contextlib.ExitStack() as cleanup:
         engines = None
-        if "--owner-leases" in bench_arguments:
-            engines, start_time = cleanup.enter_context(start_engines(cluster, 5 + options.actors / 1e5, *arguments))
+        if ENGINE_OPTIONS & set(bench_arguments):
+            delay = 5 + (0 if "--actor-hosts" in bench_arguments else options.actors / 1e5)
+            engines, start_time = cleanup.enter_context(start_engines(cluster, delay, *arguments))
         else:
             bench, start_time = cleanup.enter_context(cluster.start_traffic(*arguments))
         for index in range(options.count):
@@ -177,10 +178,12 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
         )
     summary = {"fault": name, "count": len(faults), "skipped_count": options.count - len(faults)}
     for field in faults[0]:
-        if field in SUMMARIZED_FIELDS + TAKEOVER_FIELDS or "snapshot" in field:
+        if field in SUMMARIZED_FIELDS + TAKEOVER_FIELDS or "snapshot" in field or "player" in field:
             summary[field] = summarize_values([fault[field] for fault in faults])
     return summary | {
-        field: value for field, value in report.items() if re.search("error|session|mode|abort|lease", field)
+        field: value
+        for field, value in report.items()
+        if re.search("error|session|mode|abort|lease|host|group|cache|not_owner", field)
     }
 
 

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from bench.engines import ENGINE_OPTIONS
 from bench.failover import FAULT_SECONDS, WARM_UP_SECONDS, drop_packets
 from bench.local_cluster import DEFAULT_BINARY, Json, Server, wait_until
 from bench.machine_usage import UsageMeter
@@ -157,7 +158,8 @@ class Machine:
         times_path.write_text("".join(f"{fault_time - CLOCK_MARGIN_SECONDS}\n" for fault_time in times))
         arguments += ("--start-time", start_time, "--duration", WARM_UP_SECONDS + len(names) * interval)
         arguments += ("--fault-times", times_path, "--recovery-limit-ms", 50)
-        is_engine = self.is_node and "--owner-leases" in (*arguments, *shlex.split(self.options.bench_options))
+        arguments += ("--fault-margin-ms", 1000 * CLOCK_MARGIN_SECONDS)
+        is_engine = self.is_node and ENGINE_OPTIONS & {*arguments, *shlex.split(self.options.bench_options)}
         injected_indexes = []
         with self.start_bench(*arguments) as bench:
             sleep_until(start_time)

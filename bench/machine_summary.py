@@ -19,6 +19,13 @@ PART_FIELDS = (
     "max_session_reopen_ms",
     "client_bytes_per_actor_at_end",
     "client_cpu_us_per_actor_second",
+    "host_open_ms",
+    "all_groups_owned_ms",
+    "groups_balanced_ms",
+    "first_minute_cache_miss_ratio",
+    "warm_cache_miss_ratio",
+    "active_actor_count",
+    "not_owner_count",
 )
 SUMMED_FIELDS = ("commits_per_second", "error_count", "abandoned_count", "failed_count")
 MARGIN_MS = 1000 * CLOCK_MARGIN_SECONDS
@@ -39,7 +46,7 @@ def find_worst_value(faults: list[Json], field: str, offset: float = 0) -> float
 
 def measure_fault(index: int, parts: list[Json]) -> Json:
     def is_failed(part: Json) -> bool:
-        # An engine has no actors after its failure.
+        # An engine has no actors after its failure, unless it is an actor host.
         first_index = 0 if part["report"]["mode"] == "owner-leases" else index
         return any(first_index <= other_index <= index for other_index in part["injected_indexes"])
 
@@ -48,13 +55,17 @@ def measure_fault(index: int, parts: list[Json]) -> Json:
         "stall_ms": find_worst_value(survivors, "first_second_stall_ms"),
         "surviving_recovery_ms": find_worst_value(survivors, "surviving_recovery_ms", MARGIN_MS),
     }
-    if parts[0]["report"]["mode"] != "owner-leases":
+    mode = parts[0]["report"]["mode"]
+    if mode not in ("owner-leases", "actor-hosts"):
         faults = [part["report"]["faults"][index] for part in parts]
         values["recovery_ms"] = find_worst_value(faults, "recovery_ms", MARGIN_MS)
-    elif any(part["injected_indexes"][:1] == [index] for part in parts):
+    elif any(index in part["injected_indexes"][: 1 if mode == "owner-leases" else None] for part in parts):
         takeovers = [fault for fault in survivors if fault["actor_takeover_ms"] is not None]
         for field in ("lease_end_ms", "actor_takeover_ms"):
             values[field] = find_worst_value(takeovers, field, MARGIN_MS)
+        if mode == "actor-hosts":
+            values["player_wait_ms"] = find_worst_value(takeovers, "player_wait_ms")
+            values["other_players_p99_ms"] = find_worst_value(survivors, "other_players_p99_ms")
     return values
 
 

@@ -1,7 +1,8 @@
 """Runs a whole test of size, from the start of the servers to a verdict.
 
 `data` loads 3 TB, and holds 60,000 commits/s through leader failures and the losses of a table server and a zone.
-`engines` raises the load of 10,000,000 actors to 300,000 commits/s, and holds it through leader and zone failures.
+`hosts` raises the load of 10,000,000 actors on actor hosts to 300,000 commits/s, and holds it through logouts, and
+leader and zone failures. `engines` does that with a session for each actor.
 
 Run the same command on every machine, each with its own --host. The machines exchange start times and results
 through the cluster under test, and the first node prints the summaries and the verdict. The clocks must agree within
@@ -40,6 +41,7 @@ class Phase:
     interval: float  # Seconds from one fault to the next.
     fault_seconds: float = 1.5
     rate_share: float = 1
+    churn_share: float = 0  # Of the actions, after which their actor is deactivated.
     goals_ms: dict[str, float] = dataclasses.field(default_factory=dict)  # For the median fault.
 
 
@@ -64,6 +66,25 @@ PLANS = {
             Phase("leader", ["leader_paused"] * 5, interval=24, goals_ms={"stall_ms": 90}),
             Phase("zone", ["zone_paused"], interval=120, fault_seconds=45, goals_ms={"stall_ms": 150}),
             Phase("table", ["table_lost"], interval=240),
+        ],
+    ),
+    "hosts": Plan(
+        actor_count=10_000_000,
+        cold_bytes_per_actor=0,
+        rate=300_000,
+        mode_options=("--actor-hosts",),
+        phases=[
+            Phase("one-third", ["none"] * 3, interval=10, rate_share=1 / 3),
+            Phase("steady", ["none"] * 6, interval=20),
+            Phase("churn", ["none"] * 6, interval=20, churn_share=0.1),
+            Phase("leader", ["leader_paused"] * 5, interval=24, goals_ms={"stall_ms": 100, "player_wait_ms": 750}),
+            Phase(
+                "standbys",
+                ["leader_and_standbys_killed"] * 3,
+                interval=24,
+                goals_ms={"player_wait_ms": 900, "other_players_p99_ms": 300},
+            ),
+            Phase("zone", ["zone_paused"], interval=60, fault_seconds=30, goals_ms={"player_wait_ms": 1500}),
         ],
     ),
     "engines": Plan(
@@ -167,6 +188,8 @@ class ScaleTest:
 
         def run_part(start_time: float) -> Json:
             arguments = [*data_options, *plan.mode_options, "--rate", rate]
+            if phase.churn_share:
+                arguments += ["--churn", phase.churn_share * rate]
             return self.machine.run_load(start_time, phase.faults, interval, *arguments, fault_seconds=fault_seconds)
 
         if summary := self.run_step(phase.label, run_part, self.options.opening_time):

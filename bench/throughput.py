@@ -16,6 +16,7 @@ from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, read_report,
 
 REPORTED_FIELDS = ("commits_per_second", "p50_ms", "p99_ms", "p999_ms", "max_stall_ms", "abort_ratio", "verified")
 SESSION_FIELDS = ("mode", "session_open_ms", "client_bytes_per_actor_at_end", "client_cpu_us_per_actor_second")
+HOST_FIELDS = ("first_minute_cache_miss_ratio", "warm_cache_miss_ratio", "active_actor_count", "deactivation_count")
 
 
 def read_thread_seconds(cluster: LocalCluster, leader_address: str) -> collections.Counter[str]:
@@ -49,7 +50,7 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
     return {
         "step": step,
         **{field: report[field] for field in REPORTED_FIELDS},
-        **{field: report[field] for field in SESSION_FIELDS if field in report},
+        **{field: report[field] for field in SESSION_FIELDS + HOST_FIELDS if field in report},
         "elections": cluster.wait_until_healthy()["leader"]["epoch"] - leader["epoch"],
         "cpu_us": round(seconds.total() * scale, 1),
         "client_cpu_us": report["client_cpu_us_per_commit"],

@@ -27,7 +27,7 @@ Action draw_state_update(ActorId actor, const DataSet& data_set, Random& random)
   return action;
 }
 
-Action draw_action(ActorId actor, const DataSet& data_set, const ActorDistribution& all_actors, Random& random) {
+Action draw_action(ActorId actor, const DataSet& data_set, const ActorSampler& all_actors, Random& random) {
   Action action{.actor = actor, .value_kind = data_set.value_kind, .value_seed = random.draw_bits()};
   const std::uint32_t percentile = random.draw_integer(0, 99);
   if (percentile < 65) {

@@ -28,6 +28,6 @@ struct Action {
 
 Action draw_state_update(ActorId actor, const DataSet& data_set, Random& random);
 // Requires at least two actors. `all_actors` is the distribution of trade partners.
-Action draw_action(ActorId actor, const DataSet& data_set, const ActorDistribution& all_actors, Random& random);
+Action draw_action(ActorId actor, const DataSet& data_set, const ActorSampler& all_actors, Random& random);
 
 }  // namespace tillerkv::bench

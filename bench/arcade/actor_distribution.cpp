@@ -1,6 +1,9 @@
 #include "bench/arcade/actor_distribution.h"
 
+#include <algorithm>
 #include <cmath>
+#include <numbers>
+#include <numeric>
 #include <utility>
 
 #include "common/logging.h"
@@ -19,6 +22,36 @@ std::vector<double> compute_actor_probabilities(std::uint32_t actor_count, doubl
   }
   for (double& probability : probabilities) probability /= total;
   return probabilities;
+}
+
+ZipfDistribution::ZipfDistribution(std::uint32_t actor_count, double exponent)
+    : actor_count_(actor_count),
+      exponent_(exponent),
+      min_integral_(integrate_weight(1.5) - 1),
+      max_integral_(integrate_weight(actor_count + 0.5)),
+      accepted_distance_(2 - invert_integral(integrate_weight(2.5) - std::pow(2, -exponent))),
+      multiplier_(static_cast<std::uint64_t>(actor_count / std::numbers::phi)) {
+  while (std::gcd(multiplier_, actor_count) != 1) ++multiplier_;
+}
+
+double ZipfDistribution::integrate_weight(double rank) const {
+  return exponent_ == 1 ? std::log(rank) : (std::pow(rank, 1 - exponent_) - 1) / (1 - exponent_);
+}
+
+double ZipfDistribution::invert_integral(double integral) const {
+  return exponent_ == 1 ? std::exp(integral) : std::pow(1 + integral * (1 - exponent_), 1 / (1 - exponent_));
+}
+
+ActorId ZipfDistribution::draw_actor(Random& random) const {
+  while (true) {
+    const double integral = std::lerp(max_integral_, min_integral_, random.draw_fraction());
+    const double position = invert_integral(integral);
+    const double rank = std::clamp<double>(std::floor(position + 0.5), 1, actor_count_);
+    if (rank - position <= accepted_distance_ ||
+        integral >= integrate_weight(rank + 0.5) - std::pow(rank, -exponent_)) {
+      return static_cast<std::uint64_t>(rank) * multiplier_ % actor_count_;
+    }
+  }
 }
 
 ActorDistribution::ActorDistribution(const std::vector<double>& probabilities, std::uint32_t partition_index,

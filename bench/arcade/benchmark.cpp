@@ -37,11 +37,12 @@ Result<void> validate_options(const BenchOptions& options) {
     return make_error(ErrorCode::invalid_argument, "--long-transactions needs a --duration of at least {}",
                       to_seconds(kLongTransactionDuration));
   }
-  if (options.uses_owner_leases && options.part_count > 1 && !options.start_unix_seconds &&
-      options.awaited_run_name.empty()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "--owner-leases needs the same --start-time or --await-start in all {} parts",
-                      options.part_count);
+  if (options.has_engines() && options.part_count > 1 && !options.start_unix_seconds && options.awaited_run_name.empty()) {
+    return make_error(ErrorCode::invalid_argument, "{} needs the same --start-time or --await-start in all {} parts",
+                      options.uses_actor_hosts ? "--actor-hosts" : "--owner-leases", options.part_count);
+  }
+  if (options.churn_rate > options.rate) {
+    return make_error(ErrorCode::invalid_argument, "--churn {} exceeds --rate {}", options.churn_rate, options.rate);
   }
   // Appending creates the files without erasing them.
   for (const std::string& path : {options.timeline_path, options.fault_times_path}) {

@@ -1,6 +1,7 @@
 #include "bench/arcade/engine.h"
 
 #include "bench/arcade/action_execution.h"
+#include "bench/arcade/progress.h"
 #include "client/client_factory.h"
 #include "common/result.h"
 
@@ -12,10 +13,6 @@ constexpr Duration kMinArrivalInterval = 100us;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kRetryDelay = 10ms;
 constexpr Timeout kClaimTimeout = 10min;  // Of all the claims of one share.
-// The arrivals of a failed engine's actors are generated again from up to this long before the fault.
-constexpr Duration kProgressInterval = 50ms;
-
-std::string make_progress_key(std::uint64_t lease_id) { return fmt::format("bench/progress/{}", lease_id); }
 
 }  // namespace
 
@@ -108,12 +105,7 @@ Future<Observations> Engine::run_traffic(Instant start_time) {
   while (task_count_ > 0) (void)co_await client_->sleep_for(kPollInterval);
   (void)co_await lease_->close();
 
-  const ClientStatistics statistics = client_->get_statistics();
-  observations_.attempt_count =
-      static_cast<std::int64_t>(statistics.commit_attempt_count - initial.commit_attempt_count);
-  observations_.abort_count = static_cast<std::int64_t>(statistics.abort_count - initial.abort_count);
-  observations_.resend_count = static_cast<std::int64_t>(statistics.resend_count - initial.resend_count);
-  observations_.reconnect_count = static_cast<std::int64_t>(statistics.connection_count - initial.connection_count);
+  observations_.add_statistics(client_->get_statistics(), initial);
   observations_.commit_count = get_commit_count();
   co_return std::move(observations_);
 }
@@ -156,11 +148,11 @@ Future<void> Engine::take_over_share(LeaseRecord ended, ListSessionsOptions shar
   // The first read of a transaction would wait for the node's backlog of commits.
   const Result<Snapshot> snapshot = co_await client_->snapshot({.allow_stale = true});
   if (!snapshot) co_return std::unexpected(snapshot.error());
-  auto progress_read = snapshot->get(make_progress_key(ended.id));
+  Future<Progress> progress_read = read_progress(*snapshot, ended.id);
   const Result<std::vector<std::string>> client_ids = co_await client_->list_sessions(ended.id, share);
-  const Result<std::optional<std::string>> progress = co_await progress_read;
+  const Result<Progress> progress = co_await progress_read;
   if (!client_ids || !progress) co_return std::unexpected(client_ids ? progress.error() : client_ids.error());
-  const Instant progress_time = start_time_ + Duration(decode_integer(progress->value_or("")));
+  const Instant progress_time = start_time_ + progress->time;
   // That engine has finished its run. Its clock may be ahead of this one.
   if (client_ids->empty() || progress_time >= arrival_end_) co_return {};
   std::vector<ActorId> actors;
@@ -176,9 +168,7 @@ Future<void> Engine::take_over_share(LeaseRecord ended, ListSessionsOptions shar
 Future<void> Engine::publish_progress() {
   while (true) {
     const Instant now = loop_.get_time();
-    const Transaction transaction = client_->begin();
-    (void)transaction.set(make_progress_key(lease_->get_id()), encode_integer((now - start_time_).count()));
-    (void)co_await transaction.commit();
+    (void)co_await write_progress(*client_, lease_->get_id(), {now - start_time_, std::nullopt});
     if (now >= arrival_end_) co_return {};
     (void)co_await client_->sleep_for(now + kProgressInterval - loop_.get_time());
   }
@@ -222,13 +212,8 @@ Future<void> Engine::run_action(ActorId actor, Instant arrival) {
   const Instant deadline = arrival_end_ + convert_seconds(options_.drain_timeout_seconds);
   while (loop_.get_time() < deadline) {
     const Result<void> result = co_await session.run(execute, deadline - loop_.get_time());
-    const Instant now = loop_.get_time();
     if (result) {
-      observations_.end_time = now - start_time_;
-      observations_.latencies.add_latency(node, arrival - start_time_, now - arrival);
-      observations_.commits.add_commit(get_own_node(), now - start_time_);
-      observations_.increment_count += action.state_write_count;
-      observations_.checksum_change += action.checksum_change;
+      observations_.add_commit(action, get_own_node(), node, arrival - start_time_, loop_.get_time() - start_time_);
       commit_count_.fetch_add(1, std::memory_order_relaxed);
       co_return {};
     }

@@ -2,19 +2,51 @@
 
 #include <string>
 
+#include "bench/arcade/action.h"
 #include "bench/arcade/recording.h"
+#include "tillerkv/database.h"
 
 namespace tillerkv::bench {
 
 // An engine has claimed its share of an ended lease. The times are offsets from the start of the traffic.
 struct Takeover {
   Duration begin;  // It has learned of the end.
-  Duration end;    // All the caches are loaded.
+  Duration end;    // All the caches are loaded. With actor hosts: the actions since the fault have committed.
   std::int64_t actor_count;
+  std::int64_t group_count = 0;  // Actor hosts count these instead.
+};
+
+// What the one engine of a part with actor hosts observed.
+struct HostObservations {
+  // From the start of its client until its host was open, each group had a live host, and each its assigned one.
+  Duration open_duration{};
+  std::optional<Duration> coverage_duration;
+  std::optional<Duration> balance_duration;
+  std::optional<ActorHostStatistics> after_first_minute;  // Only in a longer run.
+  ActorHostStatistics at_end;
+  std::int64_t deactivation_count = 0;
+  // Actions that a game would have forwarded, because their group had just moved.
+  std::int64_t not_owner_count = 0;
 };
 
 // What one worker, or a whole run, observed.
 struct Observations {
+  // For engines. `action` has arrived at `arrival` for an actor of `home_node`, and `node` has committed it at `time`.
+  void add_commit(const Action& action, std::size_t node, std::size_t home_node, Duration arrival, Duration time) {
+    end_time = time;
+    latencies.add_latency(home_node, arrival, time - arrival);
+    commits.add_commit(node, time);
+    increment_count += action.state_write_count;
+    checksum_change += action.checksum_change;
+  }
+
+  void add_statistics(const ClientStatistics& statistics, const ClientStatistics& initial) {
+    attempt_count += static_cast<std::int64_t>(statistics.commit_attempt_count - initial.commit_attempt_count);
+    abort_count += static_cast<std::int64_t>(statistics.abort_count - initial.abort_count);
+    resend_count += static_cast<std::int64_t>(statistics.resend_count - initial.resend_count);
+    reconnect_count += static_cast<std::int64_t>(statistics.connection_count - initial.connection_count);
+  }
+
   void merge(Observations other) {
     latencies.merge(std::move(other.latencies));
     snapshot_latencies.merge(std::move(other.snapshot_latencies));
@@ -28,6 +60,7 @@ struct Observations {
       this->*counter += other.*counter;
     }
     takeovers.insert(takeovers.end(), other.takeovers.begin(), other.takeovers.end());
+    hosts = other.hosts;
     checksum_change += other.checksum_change;
     end_time = std::max(end_time, other.end_time);
     longest_reopening = std::max(longest_reopening, other.longest_reopening);
@@ -62,6 +95,7 @@ struct Observations {
   std::int64_t snapshot_error_count = 0;
   std::int64_t lost_lease_count = 0;
   std::vector<Takeover> takeovers;
+  HostObservations hosts;
   std::string first_error;
   std::string first_failure;
 };

@@ -35,7 +35,9 @@ struct BenchOptions {
   bool uses_sessions = false;
   bool caches_sessions = false;    // Requires uses_sessions.
   bool uses_owner_leases = false;  // Requires caches_sessions, and a thread_count of 1.
+  bool uses_actor_hosts = false;   // Requires a thread_count of 1, and none of the above.
   double lease_ttl_seconds = 0.5;
+  double churn_rate = 0;
   std::size_t pipeline_depth = SessionOptions().pipeline_depth;
   // Only actor 0 acts, and it always has an update_state action waiting. Requires a thread_count, part_count and
   // concurrency of 1.
@@ -49,6 +51,7 @@ struct BenchOptions {
 
   std::string timeline_path;
   std::string fault_times_path;
+  double fault_margin_ms = 0;
   double recovery_limit_ms = 10;
   std::vector<int> server_pids;
 
@@ -61,6 +64,9 @@ struct BenchOptions {
   std::string get_run_name() const {
     return awaited_run_name.empty() ? fmt::format("{}", start_unix_seconds.value_or(0)) : awaited_run_name;
   }
+
+  // Each part is an engine that takes over the actors of failed ones.
+  bool has_engines() const { return uses_owner_leases || uses_actor_hosts; }
 
   // The actors with lower IDs act.
   std::uint32_t get_active_actor_count() const { return has_single_actor ? 1 : actor_count; }

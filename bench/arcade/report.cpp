@@ -31,7 +31,19 @@ Duration get_run_end(const BenchOptions& options, const Observations& observatio
   return std::max(convert_seconds(options.duration_seconds), observations.end_time);
 }
 
+// Of the seconds in [begin, end).
+Duration compute_worst_p99(const LatencyRecording& latencies, Duration begin, Duration end,
+                           const NodeSet& excluded_nodes) {
+  Duration worst_p99{};
+  for (Duration second = begin; second < end; second += 1s) {
+    worst_p99 =
+        std::max(worst_p99, latencies.compute_p99(second, std::min<Duration>(second + 1s, end), excluded_nodes));
+  }
+  return worst_p99;
+}
+
 const char* get_mode_name(const BenchOptions& options) {
+  if (options.uses_actor_hosts) return "actor-hosts";
   if (options.uses_owner_leases) return "owner-leases";
   if (options.caches_sessions) return "cached-sessions";
   return options.uses_sessions ? "sessions" : "stateless";
@@ -53,19 +65,55 @@ Json build_session_report(const BenchOptions& options, const TrafficResult& traf
   };
 }
 
-Json build_takeover_report(const Observations& observed, Duration fault_time, Duration next_fault_time) {
+Json build_host_report(const TrafficResult& traffic) {
+  const HostObservations& hosts = traffic.observations.hosts;
+  const ActorHostStatistics& first = hosts.after_first_minute.value_or(hosts.at_end);
+  const auto active_count = static_cast<double>(hosts.at_end.active_actor_count);
+  return {
+      {"host_open_ms", to_report_milliseconds(hosts.open_duration)},
+      {"all_groups_owned_ms", to_optional_milliseconds(hosts.coverage_duration)},
+      {"groups_balanced_ms", to_optional_milliseconds(hosts.balance_duration)},
+      {"first_minute_cache_miss_ratio", divide(first.call_count - first.cached_call_count, first.call_count, 4)},
+      {"warm_cache_miss_ratio",
+       divide(hosts.at_end.call_count - first.call_count - (hosts.at_end.cached_call_count - first.cached_call_count),
+              hosts.at_end.call_count - first.call_count, 4)},
+      {"active_actor_count", hosts.at_end.active_actor_count},
+      {"session_count", hosts.at_end.pool_size},
+      {"deactivation_count", hosts.deactivation_count},
+      {"not_owner_count", hosts.not_owner_count},
+      {"client_bytes_at_start", traffic.added_bytes_at_start},
+      {"client_bytes_per_active_actor",
+       divide(traffic.added_bytes_at_end - traffic.added_bytes_at_start, active_count, 0)},
+  };
+}
+
+// The failed nodes' actors are those that this engine has taken over.
+Json build_wait_report(const BenchOptions& options, const LatencyRecording& latencies, const Fault& fault,
+                       Duration end) {
+  NodeSet other_nodes;
+  for (std::size_t node = 0; node < options.addresses.size(); ++node) {
+    if (!fault.failed_nodes.contains(node)) other_nodes.insert(node);
+  }
+  const Duration begin = fault.time + convert_seconds(options.fault_margin_ms / 1000);
+  return {
+      {"player_wait_ms", to_report_milliseconds(latencies.compute_quantiles({1}, begin, end, other_nodes).front())},
+      {"other_players_p99_ms", to_report_milliseconds(compute_worst_p99(latencies, begin, end, fault.failed_nodes))}};
+}
+
+Json build_takeover_report(const BenchOptions& options, const Observations& observed, Duration fault_time,
+                           Duration next_fault_time) {
   std::optional<Duration> detection;
   std::optional<Duration> completion;
-  std::int64_t actor_count = 0;
+  std::int64_t count = 0;
   for (const Takeover& takeover : observed.takeovers) {
     if (takeover.begin < fault_time || takeover.begin >= next_fault_time) continue;
     detection = std::min(detection.value_or(Duration::max()), takeover.begin - fault_time);
     completion = std::max(completion.value_or(Duration::zero()), takeover.end - fault_time);
-    actor_count += takeover.actor_count;
+    count += options.uses_actor_hosts ? takeover.group_count : takeover.actor_count;
   }
   return {{"lease_end_ms", to_optional_milliseconds(detection)},
           {"actor_takeover_ms", to_optional_milliseconds(completion)},
-          {"taken_over_actor_count", actor_count}};
+          {options.uses_actor_hosts ? "taken_over_group_count" : "taken_over_actor_count", count}};
 }
 
 }  // namespace
@@ -85,7 +133,7 @@ Result<std::vector<Fault>> parse_faults(std::istream& input, const BenchOptions&
     for (std::string address; words >> address;) {
       fault.failed_nodes.insert(std::ranges::find(options.addresses, address) - options.addresses.begin());
     }
-    if (!options.uses_owner_leases || !fault.failed_nodes.empty()) continue;
+    if (!options.has_engines() || !fault.failed_nodes.empty()) continue;
     // Any actor of another node may be one that this fault has moved here.
     for (std::size_t node = 0; node < options.addresses.size(); ++node) {
       if (node != options.part_index % options.addresses.size()) fault.failed_nodes.insert(node);
@@ -124,7 +172,8 @@ Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
   if (!options.server_pids.empty())
     report["cpu_us_per_commit"] = divide(traffic.server_cpu_time / 1us, commit_count, 2);
   if (options.uses_sessions) report.update(build_session_report(options, traffic));
-  if (options.uses_owner_leases) report["lost_lease_count"] = observed.lost_lease_count;
+  if (options.uses_actor_hosts) report.update(build_host_report(traffic));
+  if (options.has_engines()) report["lost_lease_count"] = observed.lost_lease_count;
   if (options.snapshot_rate > 0) {
     report["snapshot_count"] = observed.snapshot_count;
     report["snapshot_error_count"] = observed.snapshot_error_count;
@@ -148,10 +197,6 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
     const Duration time = faults[index].time;
     const FaultResult& result = results[index];
     const Duration end = index + 1 < faults.size() ? faults[index + 1].time : convert_seconds(options.duration_seconds);
-    Duration worst_p99{};
-    for (Duration second = time; second < end; second += 1s) {
-      worst_p99 = std::max(worst_p99, observed.latencies.compute_p99(second, std::min<Duration>(second + 1s, end)));
-    }
     Json entry = {
         {"time_ms", to_report_milliseconds(time)},
         {"stall_ms", to_report_milliseconds(result.stall)},
@@ -161,7 +206,7 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
         {"surviving_recovery_ms", to_optional_milliseconds(result.surviving_recovery)},
         {"p99_before_ms", to_report_milliseconds(result.p99_before)},
         {"period_p99_ms", to_report_milliseconds(observed.latencies.compute_p99(time, end))},
-        {"worst_second_p99_ms", to_report_milliseconds(worst_p99)},
+        {"worst_second_p99_ms", to_report_milliseconds(compute_worst_p99(observed.latencies, time, end, {}))},
     };
     if (options.snapshot_rate > 0) {
       entry["snapshot_p99_before_ms"] =
@@ -170,7 +215,8 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
       entry["surviving_snapshot_p99_after_ms"] =
           to_report_milliseconds(snapshots.compute_p99(time, time + 1s, faults[index].failed_nodes));
     }
-    if (options.uses_owner_leases) entry.update(build_takeover_report(observed, time, end));
+    if (options.uses_actor_hosts) entry.update(build_wait_report(options, observed.latencies, faults[index], end));
+    if (options.has_engines()) entry.update(build_takeover_report(options, observed, time, end));
     report.push_back(std::move(entry));
   }
   return report;

@@ -10,6 +10,7 @@
 
 #include "bench/arcade/cpu_meter.h"
 #include "bench/arcade/engine.h"
+#include "bench/arcade/host_engine.h"
 #include "bench/arcade/long_transactions.h"
 #include "bench/arcade/worker.h"
 #include "runtime/posix_host.h"
@@ -24,18 +25,23 @@ constexpr int kPollsPerProgressLine = 50;
 class WorkerGroup {
  public:
   WorkerGroup(std::unique_ptr<PosixHost> host, const BenchOptions& options, std::uint64_t seed)
-      : host_(std::move(host)),
-        probabilities_(compute_actor_probabilities(options.get_active_actor_count(), options.zipf_exponent)),
-        all_actors_(probabilities_) {
+      : host_(std::move(host)) {
+    if (!options.uses_actor_hosts) {
+      probabilities_ = compute_actor_probabilities(options.get_active_actor_count(), options.zipf_exponent);
+      all_actors_.emplace(probabilities_);
+    }
     for (std::uint32_t thread = 0; thread < options.thread_count; ++thread) {
       loops_.push_back(&host_->create_loop("bench"));
-      if (options.uses_owner_leases) {
+      if (options.uses_actor_hosts) {
+        workers_.push_back(
+            std::make_unique<HostEngine>(*loops_.back(), host_->create_loop("tillerkv-renew"), options, seed));
+      } else if (options.uses_owner_leases) {
         workers_.push_back(std::make_unique<Engine>(*loops_.back(), host_->create_loop("tillerkv-renew"), options,
-                                                    probabilities_, all_actors_, seed));
+                                                    probabilities_, *all_actors_, seed));
       } else {
         workers_.push_back(std::make_unique<Worker>(*loops_.back(), options,
                                                     thread * options.part_count + options.part_index, probabilities_,
-                                                    all_actors_, seed));
+                                                    *all_actors_, seed));
       }
     }
     host_->start();
@@ -66,7 +72,7 @@ class WorkerGroup {
  private:
   std::unique_ptr<PosixHost> host_;
   std::vector<double> probabilities_;
-  ActorDistribution all_actors_;
+  std::optional<ActorDistribution> all_actors_;
   std::vector<EventLoop*> loops_;
   std::vector<std::unique_ptr<TrafficSource>> workers_;
 };

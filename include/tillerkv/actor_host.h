@@ -142,6 +142,8 @@ class ActorHost {
   static Result<void> store_request_result(const Transaction& attempt, const RequestResult& result);
 
  private:
+  friend client::HostState;
+
   std::shared_ptr<client::HostState> state_;
 };
 

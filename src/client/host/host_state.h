@@ -47,6 +47,7 @@ class HostState final : public std::enable_shared_from_this<HostState> {
 
   // Callable from any thread.
 
+  static HostState& get_state(const ActorHost& host) { return *host.state_; }
   const std::shared_ptr<ClientCore>& get_core() const { return core_; }
   const HostConfiguration& get_configuration() const { return configuration_; }
   const LeaseRecord& get_record() const { return record_; }
@@ -66,6 +67,7 @@ class HostState final : public std::enable_shared_from_this<HostState> {
   void stop_host();
 
   // For the actors.
+  bool has_ended() const { return has_ended_; }
   ActorDirectory& get_directory() const { return *directory_; }
   SessionPool& get_pool() const { return *pool_; }
   HostedActor::UsageOrder& get_usage_order() { return usage_order_; }

@@ -1,4 +1,5 @@
-// The benchmark's actors with cached sessions.
+// The benchmark's actors with cached sessions, and on actor hosts.
+#include "bench/arcade/host_engine.h"
 #include "bench/arcade/loader.h"
 #include "bench/arcade/totals.h"
 #include "bench/arcade/worker.h"
@@ -11,17 +12,21 @@ constexpr const char* kBenchAddress = "bench:1";
 
 class ArcadeTest : public Scenario {
  protected:
-  // Loads the data, opens the sessions, and starts the traffic.
-  void start_traffic(std::uint32_t actor_count, double rate, double duration_seconds) {
+  void load_data(std::uint32_t actor_count, double rate, double duration_seconds) {
     start_cluster(get_default_options(), /*has_workload=*/false);
     options_ = {.addresses = {}, .actor_count = actor_count, .rate = rate, .duration_seconds = duration_seconds};
     options_.thread_count = 1;
-    options_.uses_sessions = options_.caches_sessions = true;
     for (const Machine& node : get_cluster().get_nodes()) options_.addresses.push_back(node.address);
     const Database loader = connect_client(get_leader());
     for (std::uint32_t guild = 0; guild < bench::get_guild_count(options_.get_data_set()); ++guild) {
       require_value(wait_for(bench::load_guild(loader, options_.get_data_set(), guild)));
     }
+  }
+
+  // Loads the data, opens the sessions, and starts the traffic.
+  void start_traffic(std::uint32_t actor_count, double rate, double duration_seconds) {
+    load_data(actor_count, rate, duration_seconds);
+    options_.uses_sessions = options_.caches_sessions = true;
     const std::vector<double> probabilities = bench::compute_actor_probabilities(actor_count, options_.zipf_exponent);
     all_actors_.emplace(probabilities);
     host_.emplace(get_network(), kBenchAddress);
@@ -36,6 +41,11 @@ class ArcadeTest : public Scenario {
   // Waits for the end of the traffic, and checks the workload's invariants.
   bench::Observations finish_traffic() {
     bench::Observations observed = require_value(wait_for(std::move(*traffic_)));
+    verify_data(observed);
+    return observed;
+  }
+
+  void verify_data(const bench::Observations& observed) {
     EXPECT_EQ(observed.first_failure, "");
     EXPECT_EQ(observed.abandoned_count, 0);
     EXPECT_GT(observed.commit_count, 0.9 * options_.rate * options_.duration_seconds);
@@ -49,8 +59,9 @@ class ArcadeTest : public Scenario {
     }
     const std::uint64_t checksum = get_counter(verifier, bench::kChecksumKey) + observed.checksum_change;
     EXPECT_THAT(totals.find_violations(observed.increment_count, checksum), testing::IsEmpty());
-    return observed;
   }
+
+  const bench::BenchOptions& get_options() const { return options_; }
 
   void TearDown() override {
     worker_.reset();
@@ -82,6 +93,46 @@ TEST_F(ArcadeTest, AbortsStayBelowOnePercentWithDelayedNotifications) {
   const bench::Observations observed = finish_traffic();
   std::cout << observed.abort_count << " of " << observed.attempt_count << " attempts were rejected\n";
   EXPECT_LT(100 * observed.abort_count, observed.attempt_count);
+}
+
+TEST_F(ArcadeTest, SurvivingHostRunsTheArrivalsOfAPausedOne) {
+  struct Part {
+    bench::BenchOptions options;
+    std::optional<SimulatedHost> machine;
+    std::optional<bench::HostEngine> engine;
+    EventLoop* loop = nullptr;
+  };
+  load_data(/*actor_count=*/600, /*rate=*/500, /*duration_seconds=*/2.5);
+  std::array<Part, 2> parts;
+  for (std::uint32_t index = 0; Part & part : parts) {
+    part.options = get_options();
+    part.options.part_index = index++;
+    part.options.part_count = parts.size();
+    part.options.churn_rate = 50;
+    part.loop = &part.machine.emplace(get_network(), fmt::format("bench-{}:1", index)).create_loop("bench");
+    part.engine.emplace(*part.loop, part.machine->create_loop("renew"), part.options, /*seed=*/1);
+    require_value(wait_for(part.engine->prepare()));
+  }
+  run_for(100ms);
+  auto survivor = parts[0].engine->run_traffic(parts[0].loop->get_time());
+  auto paused = parts[1].engine->run_traffic(parts[1].loop->get_time());
+  run_for(500ms);
+  parts[1].machine->set_paused(true);
+  run_for(1s);
+  parts[1].machine->set_paused(false);
+
+  bench::Observations observed = require_value(wait_for(std::move(survivor)));
+  ASSERT_EQ(observed.takeovers.size(), 1U);
+  EXPECT_NEAR(observed.takeovers[0].group_count, 8192, 400);
+  const Duration player_wait = observed.latencies.compute_quantiles({1}, 500ms, 2s, /*excluded_nodes=*/{0}).front();
+  EXPECT_GT(player_wait, 350ms);
+  EXPECT_LT(player_wait, 750ms);
+  EXPECT_GT(observed.hosts.deactivation_count, 0);
+  observed.merge(require_value(wait_for(std::move(paused))));
+  EXPECT_EQ(observed.lost_lease_count, 1);
+  EXPECT_GT(observed.hosts.at_end.group_count, 0U);
+  verify_data(observed);
+  EXPECT_LT(observed.commit_count, 1.1 * 500 * 2.5);
 }
 
 TEST_F(ArcadeTest, ActorsOfKilledLeaderReopenTheirSessions) {

@@ -31,6 +31,20 @@ TEST(ActorDistributionTest, DrawsPartitionInProportion) {
   }
 }
 
+TEST(ZipfDistributionTest, HasTheSharesOfTheStoredDistribution) {
+  constexpr int kDrawCount = 200'000;
+  for (const double exponent : {0.0, 0.6, 1.0, 1.5}) {
+    std::vector<double> expected_shares = compute_actor_probabilities(30, exponent);
+    const ZipfDistribution distribution(30, exponent);
+    Random random(7);
+    std::vector<double> shares(30);
+    for (int index = 0; index < kDrawCount; ++index) shares.at(distribution.draw_actor(random)) += 1.0 / kDrawCount;
+    std::ranges::sort(shares);
+    std::ranges::sort(expected_shares);
+    EXPECT_THAT(shares, testing::Pointwise(testing::DoubleNear(0.003), expected_shares)) << exponent;
+  }
+}
+
 TEST(ActionTest, DrawsSpecifiedMix) {
   constexpr int kDrawCount = 200'000;
   const ActorDistribution actors(compute_actor_probabilities(2, 0.6));
