@@ -37,7 +37,8 @@ Result<void> validate_options(const BenchOptions& options) {
     return make_error(ErrorCode::invalid_argument, "--long-transactions needs a --duration of at least {}",
                       to_seconds(kLongTransactionDuration));
   }
-  if (options.has_engines() && options.part_count > 1 && !options.start_unix_seconds && options.awaited_run_name.empty()) {
+  if (options.has_engines() && options.part_count > 1 && !options.start_unix_seconds &&
+      options.awaited_run_name.empty()) {
     return make_error(ErrorCode::invalid_argument, "{} needs the same --start-time or --await-start in all {} parts",
                       options.uses_actor_hosts ? "--actor-hosts" : "--owner-leases", options.part_count);
   }

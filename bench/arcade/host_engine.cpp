@@ -244,7 +244,8 @@ Future<void> HostEngine::run_action(ActorId actor, std::uint32_t node, Instant a
       co_return {};
     }
     if (result.error().code == ErrorCode::not_owner || result.error().code == ErrorCode::closed) {
-      ++observations_.hosts.not_owner_count;
+      // After the end of the host, other engines have run this arrival.
+      observations_.hosts.not_owner_count += !client::HostState::get_state(host).has_ended();
       co_return {};
     }
     if (observations_.error_count++ == 0) observations_.first_error = result.error().message;

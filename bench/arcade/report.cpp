@@ -13,6 +13,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kLongStall = 60ms;
+// The next fault may pause this engine with the actions that have arrived this long before it.
+constexpr Duration kNextFaultMargin = 500ms;
 
 double to_report_milliseconds(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
 
@@ -95,6 +97,7 @@ Json build_wait_report(const BenchOptions& options, const LatencyRecording& late
     if (!fault.failed_nodes.contains(node)) other_nodes.insert(node);
   }
   const Duration begin = fault.time + convert_seconds(options.fault_margin_ms / 1000);
+  end = std::max(begin, end - kNextFaultMargin);
   return {
       {"player_wait_ms", to_report_milliseconds(latencies.compute_quantiles({1}, begin, end, other_nodes).front())},
       {"other_players_p99_ms", to_report_milliseconds(compute_worst_p99(latencies, begin, end, fault.failed_nodes))}};
