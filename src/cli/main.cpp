@@ -25,6 +25,8 @@ int main(int argc, char** argv) {
                                  add_scan_command,
                                  add_changes_command,
                                  add_outcome_command,
+                                 add_hosts_command,
+                                 add_locate_command,
                                  add_node_command,
                                  add_table_command,
                                  add_create_cluster_id_command,

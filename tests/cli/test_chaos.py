@@ -19,6 +19,7 @@ def run_chaos(directory, *arguments):
     report = json.loads(process.stdout)
     assert {promise["verdict"] for promise in report["promises"].values()} == {"held"}
     assert report["owner_leases"] > 0
+    assert report["hosted_commits"] > 0
     assert list(directory.iterdir()) == []
     return report
 

@@ -84,6 +84,7 @@ ExitCode print_chaos_result(const ChaosResult& result, bool is_json) {
                   {"cached_calls", report.cached_call_count},
                   {"feed_changes", report.feed_change_count},
                   {"owner_leases", report.owner_lease_count},
+                  {"hosted_commits", report.hosted_commit_count},
                   {"rejections", report.rejection_count},
                   {"unknown_outcomes", report.unknown_count},
                   {"operations", report.operation_count},

@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kProgressInterval = 10s;
 constexpr std::size_t kEngineGroupCount = 4;
+constexpr std::size_t kActorSetCount = 1;
 
 Result<std::vector<std::string>> select_fault_kinds(const LocalRunArguments& arguments) {
   std::vector<std::string> kinds = arguments.fault_kinds.empty() ? FaultInjector::list_kinds() : arguments.fault_kinds;
@@ -104,6 +105,7 @@ Result<ChaosResult> run_local_chaos(LocalRunArguments arguments) {
   table_arguments.insert(table_arguments.begin(), {"--marker-dir", directory, "--version-retention", "20"});
   // `chaos record` opens no owner lease, because the engines of its cluster would adopt the actors of ended ones.
   arguments.load.workload.engine_group_count = kEngineGroupCount;
+  arguments.load.workload.actor_set_count = kActorSetCount;
   print_diagnostic(fmt::format("--seed {}; data and logs are in {}", arguments.seed, directory));
 
   checker::History history;

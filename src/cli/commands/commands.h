@@ -27,6 +27,8 @@ void add_clear_command(CLI::App& app);
 void add_scan_command(CLI::App& app);
 void add_changes_command(CLI::App& app);
 void add_outcome_command(CLI::App& app);
+void add_hosts_command(CLI::App& app);
+void add_locate_command(CLI::App& app);  // In hosts_command.cpp.
 void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_history_command(CLI::App& app);
