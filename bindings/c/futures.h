@@ -197,6 +197,18 @@ tillerkv_future* wrap_wait(tillerkv_timeout timeout, Start start, const Convert&
   return set_cancellation(future, [stop_source] { stop_source.request_stop(); });
 }
 
+// Wraps `start(std::stop_token)`, which opens a lease or an actor host.
+template <typename Start, typename Convert>
+tillerkv_future* wrap_lease_opening(Start start, const Convert& convert) {
+  // The database would keep renewing a lease that the caller never receives.
+  const Handover handover{convert, [](const auto& opened) { std::ignore = opened.close(); }};
+  // The future ignores a cancellation, and requests the stop only when it is freed.
+  const std::shared_ptr<std::stop_source> stop_source(new std::stop_source, [](std::stop_source* source) {
+    std::unique_ptr<std::stop_source>(source)->request_stop();
+  });
+  return set_cancellation(wrap_future(start(stop_source->get_token()), handover), [stop_source] {});
+}
+
 // Returns `start(object)` if the object of `handle` has one of the `Types`, and otherwise a failed future.
 template <typename... Types, typename Start>
 tillerkv_future* start_operation(tillerkv_handle handle, Start start) {

@@ -53,8 +53,9 @@ Result<std::shared_ptr<const HandleEntry>> find_entry(tillerkv_handle handle) {
 }
 
 Error make_kind_error(tillerkv_handle handle, const HandleEntry& entry) {
-  constexpr std::array kNames = {"database",       "session", "transaction", "snapshot", "cached snapshot",
-                                 "range iterator", "stream",  "lease",       "consumer", "run record"};
+  constexpr std::array kNames = {"database",        "session",        "transaction", "snapshot",
+                                 "cached snapshot", "range iterator", "stream",      "lease",
+                                 "consumer",        "run record",     "host",        "call of an actor"};
   static_assert(kNames.size() == std::variant_size_v<HandleEntry::Object>);
   return format_error(ErrorCode::invalid_argument, "handle {} is a {}, which this parameter does not accept", handle,
                       kNames[entry.object.index()]);

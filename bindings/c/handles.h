@@ -27,12 +27,24 @@ struct PageReader {
   std::optional<TrackedTransaction> transaction;
 };
 
+// The arguments of ActorHost::begin_run, as a source of runs.
+struct ActorCall {
+  Transaction begin_run(Timeout timeout) const {
+    return host.begin_run(actor_id, {.request_id = request_id, .prefetch = prefetch, .timeout = timeout});
+  }
+
+  ActorHost host;
+  std::string actor_id;
+  std::optional<std::string> request_id;
+  std::vector<std::string> prefetch;
+};
+
 // Starts a read of the stream that it owns.
 using BatchReader = std::function<tillerkv_future*(tillerkv_timeout)>;
 
 struct HandleEntry {
   using Object = std::variant<Database, Session, TrackedTransaction, Snapshot, CachedSnapshot, PageReader, BatchReader,
-                              OwnerLease, QueueConsumer, RunRecord>;
+                              OwnerLease, QueueConsumer, RunRecord, ActorHost, ActorCall>;
 
   std::optional<Database> database;
   Object object;

@@ -14,14 +14,12 @@ tillerkv_future* tillerkv_open_lease(tillerkv_handle database, tillerkv_bytes na
         tillerkv_lease_record{lease.get_id(), make_view(lease.get_name()), make_view(lease.get_value()), true});
   };
   return start_operation<Database>(database, [&](const Database& object) {
-    // The database would keep renewing a lease that the caller never receives.
-    const Handover handover{convert, [](const OwnerLease& lease) { std::ignore = lease.close(); }};
-    // The future ignores a cancellation, and requests the stop only when it is freed.
-    const std::shared_ptr<std::stop_source> stop_source(new std::stop_source, [](std::stop_source* source) {
-      std::unique_ptr<std::stop_source>(source)->request_stop();
-    });
-    parsed.stop_token = stop_source->get_token();
-    return set_cancellation(wrap_future(object.open_lease(parse_bytes(name), parsed), handover), [stop_source] {});
+    return wrap_lease_opening(
+        [&](const std::stop_token& stop_token) {
+          parsed.stop_token = stop_token;
+          return object.open_lease(parse_bytes(name), parsed);
+        },
+        convert);
   });
 }
 
@@ -32,6 +30,17 @@ tillerkv_error* tillerkv_renew_lease(tillerkv_handle lease) {
 tillerkv_future* tillerkv_wait_until_ended(tillerkv_handle lease, tillerkv_timeout timeout) {
   return start_operation<OwnerLease>(lease, [&](const OwnerLease& object) {
     return wrap_wait(timeout, [&](const WatchOptions& options) { return object.wait_until_ended(options); });
+  });
+}
+
+bool tillerkv_is_lease_confirmed(tillerkv_handle lease) {
+  const Result<std::shared_ptr<const OwnerLease>> object = find_object<OwnerLease>(lease);
+  return object && (*object)->is_confirmed();
+}
+
+tillerkv_future* tillerkv_wait_until_unconfirmed(tillerkv_handle lease, tillerkv_timeout timeout) {
+  return start_operation<OwnerLease>(lease, [&](const OwnerLease& object) {
+    return wrap_wait(timeout, [&](const WatchOptions& options) { return object.wait_until_unconfirmed(options); });
   });
 }
 

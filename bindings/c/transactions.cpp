@@ -133,7 +133,7 @@ tillerkv_error* tillerkv_run(tillerkv_handle source, tillerkv_transaction_functi
 tillerkv_future* tillerkv_begin_run(tillerkv_handle source, tillerkv_handle record, tillerkv_timeout timeout) {
   const Result<std::shared_ptr<const RunRecord>> run_record = record == 0 ? nullptr : find_object<RunRecord>(record);
   if (!run_record) return wrap_error(run_record.error());
-  return start_operation<Database, Session>(source, [&](const auto& object) {
+  return start_operation<Database, Session, ActorCall>(source, [&](const auto& object) {
     const Transaction attempt = object.begin_run(parse_timeout(timeout));
     if (*run_record) {
       if (Result<void> attached = (*run_record)->attach_run(attempt); !attached) return wrap_error(attached.error());

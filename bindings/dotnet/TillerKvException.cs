@@ -20,6 +20,7 @@ public enum ErrorCode
     SessionFenced = 23,
     SessionOwned = 24,
     LeaseEnded = 25,
+    NotOwner = 26,
     InvalidArgument = 30,
     TooLarge = 31,
     PermissionDenied = 32,

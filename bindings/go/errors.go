@@ -27,6 +27,7 @@ const (
 	ErrSessionFenced     ErrorCode = C.TILLERKV_SESSION_FENCED
 	ErrSessionOwned      ErrorCode = C.TILLERKV_SESSION_OWNED
 	ErrLeaseEnded        ErrorCode = C.TILLERKV_LEASE_ENDED
+	ErrNotOwner          ErrorCode = C.TILLERKV_NOT_OWNER
 	ErrInvalidArgument   ErrorCode = C.TILLERKV_INVALID_ARGUMENT
 	ErrTooLarge          ErrorCode = C.TILLERKV_TOO_LARGE
 	ErrPermissionDenied  ErrorCode = C.TILLERKV_PERMISSION_DENIED

@@ -13,7 +13,7 @@ endforeach()
 file(CREATE_LINK ../../tillerkv ${package_directory}/tillerkv SYMBOLIC)
 
 Python_add_library(tillerkv_python MODULE WITH_SOABI module.cpp operation.cpp
-                   queues.cpp tuples.cpp ownership.cpp change_feed.cpp garbage_collector.cpp)
+                   queues.cpp tuples.cpp ownership.cpp actor_hosts.cpp change_feed.cpp garbage_collector.cpp)
 target_link_libraries(tillerkv_python PRIVATE tillerkv_client tillerkv_schema_registration pybind11::headers)
 target_link_options(tillerkv_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(tillerkv_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_directory})

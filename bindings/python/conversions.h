@@ -122,8 +122,8 @@ class Handover {
   std::function<void()> discard_value_;
 };
 
-// Opens a session or a lease, and closes it unless Python accepts it. The lease would otherwise stay live, or keep the
-// session's client ID.
+// Opens a session, a lease or a host, and closes it unless Python accepts it. The lease would otherwise stay live, or
+// keep the session's client ID.
 template <typename Start>
 std::unique_ptr<Handover> start_opening(Start start) {
   return std::make_unique<Handover>(
@@ -141,6 +141,8 @@ inline SessionOptions parse_session_options(double timeout, py::handle pipeline_
   return options;
 }
 
+// In actor_hosts.cpp.
+void define_actor_hosts(py::module_& module);
 // In change_feed.cpp.
 void define_change_feed(py::module_& module);
 // In ownership.cpp.

@@ -320,6 +320,7 @@ void define_module(py::module_& module) {
   define_transaction(module);
   define_database(module);
   define_ownership(module);
+  define_actor_hosts(module);
   define_change_feed(module);
   define_run_record(module);
   define_queue_functions(module);

@@ -1,29 +1,8 @@
 // The part of tillerkv._native for owner leases, open_sessions and session events.
-#include "conversions.h"
+#include "any_stream.h"
 
 namespace tillerkv::python {
 namespace {
-
-// A Stream of any element type. A batch is a list.
-struct AnyStream {
-  template <typename T, typename Convert>
-  AnyStream(const Stream<T>& stream, Convert convert)
-      : read_batch([stream, convert](Timeout timeout) {
-          const auto convert_batch = [convert](const std::vector<T>& batch) {
-            py::list elements;
-            for (const T& element : batch) elements.append(convert(element));
-            return elements;
-          };
-          return std::make_unique<Handover>(
-              [&](const std::stop_token& stop_token) { return stream.read_batch({timeout, stop_token}); },
-              [&](Future<std::vector<T>> batch) { return Operation::create(std::move(batch), convert_batch); },
-              stream.get_batch_sink());
-        }),
-        close([stream] { stream.close(); }) {}
-
-  std::function<std::unique_ptr<Handover>(Timeout)> read_batch;
-  std::function<void()> close;
-};
 
 void define_lease(py::module_& module) {
   py::class_<OwnerLease>(module, "OwnerLease")
@@ -31,6 +10,12 @@ void define_lease(py::module_& module) {
       .def("get_name", [](const OwnerLease& lease) { return py::bytes(lease.get_name()); })
       .def("get_value", [](const OwnerLease& lease) { return py::bytes(lease.get_value()); })
       .def("renew", [](const OwnerLease& lease) { check_result(lease.renew()); })
+      .def("is_confirmed", &OwnerLease::is_confirmed)
+      .def("watch_confirmation",
+           [](const OwnerLease& lease, double timeout) {
+             return std::make_unique<Watch>(
+                 timeout, [&](const WatchOptions& options) { return lease.wait_until_unconfirmed(options); });
+           })
       .def("watch_end",
            [](const OwnerLease& lease, double timeout) {
              return std::make_unique<Watch>(

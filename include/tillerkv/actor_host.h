@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -42,7 +43,7 @@ struct ActorHostOptions {
   detail::OptionMember<std::vector<std::string>> cache_prefixes = {};
   // The template under which calls with a request_id store their results. Without it, such calls are refused.
   // All hosts of a set that have one must have the same.
-  detail::OptionMember<std::string> request_prefix = {};
+  detail::OptionMember<std::optional<std::string>> request_prefix = {};
   // The number of request IDs that each actor remembers.
   std::size_t request_history = 64;
   // The number of actors that may have commits pending at a time.
@@ -51,6 +52,8 @@ struct ActorHostOptions {
   std::size_t pipeline_depth = 16;
   // Bounds open_actor_host.
   Timeout timeout = kDefaultTimeout;
+  // See LeaseOptions.
+  detail::OptionMember<std::stop_token> stop_token = {};
 };
 
 // What the function of a call with a request_id returns: nothing, or at most kMaxRequestResultBytes.
@@ -82,6 +85,9 @@ struct ActorHostEvent {
 
   auto operator<=>(const ActorHostEvent&) const = default;
 };
+
+// Returns the name of the enumerator.
+const char* get_event_name(ActorHostEvent::Kind kind);
 
 struct ActorHostStatistics {
   std::uint64_t group_count = 0;

@@ -130,7 +130,7 @@ class Session : public TransactionSource<Session> {
   // Yields the cached rows at one committed version, followed by the session's later acknowledged commits. It may miss
   // other writers' newest commits and a fence. It waits, normally for at most 5 ms, only while a range is behind
   // another, behind the result of a watch, or behind what those commits have read from the servers. Fails with
-  // unavailable while a range is not cached.
+  // unavailable while a range is not cached, or the owner lease is unconfirmed.
   Future<CachedSnapshot> get_cached_snapshot(Timeout timeout = kDefaultCachedSnapshotTimeout) const;
 
   // Completes once a newer session of the client ID has been opened. ErrorCode::timeout changes nothing, and does not

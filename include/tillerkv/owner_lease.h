@@ -57,6 +57,11 @@ class OwnerLease {
   Result<void> renew() const;
   // ErrorCode::timeout does not prove that the lease is live: a client that is cut off learns nothing.
   Future<void> wait_until_ended(const WatchOptions& options = {}) const;
+  // False once the lease has ended, or one TTL after the last renewal that a leader has confirmed was sent. Other
+  // engines may then have its actors, and its sessions' cached snapshots fail. It may become true again.
+  bool is_confirmed() const;
+  // Completes when is_confirmed() is false. Unlike wait_until_ended, it needs no connection.
+  Future<void> wait_until_unconfirmed(const WatchOptions& options = {}) const;
   // Waits for the earlier calls of its sessions, and then ends the lease; `timeout` bounds each step. The lease keeps
   // its sessions until they are claimed. After an error, it ends when its TTL has passed.
   Future<void> close(Timeout timeout = kDefaultTimeout) const;

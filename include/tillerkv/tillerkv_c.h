@@ -89,7 +89,7 @@ typedef struct {
   uint64_t version;              // Of the commit that won a conflict, or that first used the sequence.
   tillerkv_bytes conflict_begin;
   tillerkv_bytes conflict_end;
-  tillerkv_lease_record owner;  // For TILLERKV_SESSION_OWNED. Otherwise its `id` is 0.
+  tillerkv_lease_record owner;  // For TILLERKV_SESSION_OWNED and TILLERKV_NOT_OWNER. Without one, its `id` is 0.
 } tillerkv_error;
 
 // Returns a static string such as "unknown_outcome".
@@ -117,11 +117,11 @@ const tillerkv_result* tillerkv_get_result(tillerkv_future* future);
 const tillerkv_result* tillerkv_wait_for_result(tillerkv_future* future);
 // Asks the operation to end early with TILLERKV_CANCELLED. Retrieve the result afterwards: it may still be a success,
 // or TILLERKV_UNKNOWN_OUTCOME for a run whose commit is pending. A cancelled read makes its transaction fail.
-// tillerkv_commit, tillerkv_get_outcome, tillerkv_acknowledge_outcomes, tillerkv_delete_client, tillerkv_open_lease and
-// tillerkv_revoke_lease ignore the request. A cancelled close continues in the background.
+// tillerkv_commit, tillerkv_get_outcome, tillerkv_acknowledge_outcomes, tillerkv_delete_client, tillerkv_open_lease,
+// tillerkv_open_actor_host and tillerkv_revoke_lease ignore the request. A cancelled close continues in the background.
 void tillerkv_cancel_future(tillerkv_future* future);
 // Must be the last call on `future`. Cancels a watch or another wait. A commit continues, and a failure of it that was
-// never retrieved is written to standard error. A session or a lease that was never retrieved is closed, and such a
+// never retrieved is written to standard error. A session, lease or host that was never retrieved is closed, and such a
 // batch returns to its stream.
 void tillerkv_free_future(tillerkv_future* future);
 
@@ -337,8 +337,10 @@ typedef struct {
 // Yields a lease, and its tillerkv_lease_record.
 tillerkv_future* tillerkv_open_lease(tillerkv_handle database, tillerkv_bytes name, tillerkv_lease_options options);
 tillerkv_error* tillerkv_renew_lease(tillerkv_handle lease);
-// By default it has no timeout.
+bool tillerkv_is_lease_confirmed(tillerkv_handle lease);
+// By default these two have no timeout.
 tillerkv_future* tillerkv_wait_until_ended(tillerkv_handle lease, tillerkv_timeout timeout);
+tillerkv_future* tillerkv_wait_until_unconfirmed(tillerkv_handle lease, tillerkv_timeout timeout);
 tillerkv_future* tillerkv_close_lease(tillerkv_handle lease, tillerkv_timeout timeout);
 tillerkv_future* tillerkv_revoke_lease(tillerkv_handle database, uint64_t lease_id, tillerkv_timeout timeout);
 // Yields tillerkv_lease_record elements.
@@ -350,6 +352,76 @@ tillerkv_future* tillerkv_get_owner(tillerkv_handle database, tillerkv_bytes cli
 // Yields client IDs as tillerkv_bytes. Part 0 of 1 has all of them.
 tillerkv_future* tillerkv_list_sessions(tillerkv_handle database, uint64_t lease_id, uint32_t part_index,
                                         uint32_t part_count, tillerkv_timeout timeout);
+
+// Actor hosts
+
+// Zero selects the default of each field.
+typedef struct {
+  tillerkv_bytes value;
+  tillerkv_timeout ttl;           // Default: 2 s.
+  tillerkv_timeout idle_timeout;  // Default: 300 s.
+  const tillerkv_bytes* cache_prefixes;
+  size_t cache_prefix_count;
+  tillerkv_bytes request_prefix;  // Optional.
+  uint64_t request_history;
+  uint64_t max_pool_size;
+  uint64_t pipeline_depth;
+  tillerkv_timeout timeout;
+} tillerkv_host_options;
+
+enum {
+  TILLERKV_HOST_EVENT_DEACTIVATED = 1,
+  TILLERKV_HOST_EVENT_WRITTEN = 2,
+  TILLERKV_HOST_EVENT_UNCONFIRMED = 3,
+  TILLERKV_HOST_EVENT_CONFIRMED = 4,
+  TILLERKV_HOST_EVENT_ENDED = 5,
+};
+
+typedef struct {
+  uint32_t kind;
+  tillerkv_bytes actor_id;  // Optional.
+} tillerkv_host_event;
+
+typedef struct {
+  uint64_t group_count;
+  uint64_t active_actor_count;
+  uint64_t pool_size;
+  uint64_t call_count;
+  uint64_t cached_call_count;
+} tillerkv_host_statistics;
+
+typedef struct {
+  tillerkv_lease_record lease;
+  uint32_t group_count;
+  bool is_draining;
+} tillerkv_host_record;
+
+// Yields a host, and its tillerkv_lease_record.
+tillerkv_future* tillerkv_open_actor_host(tillerkv_handle database, tillerkv_bytes actor_set, tillerkv_bytes name,
+                                          tillerkv_host_options options);
+// Yields a `source` for tillerkv_run and tillerkv_begin_run at once. `request_id` is optional. With one, each attempt
+// must start with tillerkv_find_request_result. Unless that yields a result, which is then the call's, the attempt does
+// its work and ends with tillerkv_store_request_result.
+tillerkv_future* tillerkv_create_actor_call(tillerkv_handle host, tillerkv_bytes actor_id, tillerkv_bytes request_id,
+                                            const tillerkv_bytes* prefetch_keys, size_t prefetch_key_count);
+// Yields one optional tillerkv_bytes, or none. After an error, the function must fail.
+tillerkv_future* tillerkv_find_request_result(tillerkv_handle attempt);
+// `result` is optional.
+tillerkv_error* tillerkv_store_request_result(tillerkv_handle attempt, tillerkv_bytes result);
+// Yields a cached snapshot. The default timeout is 1 s.
+tillerkv_future* tillerkv_get_actor_snapshot(tillerkv_handle host, tillerkv_bytes actor_id, tillerkv_timeout timeout);
+tillerkv_error* tillerkv_deactivate_actor(tillerkv_handle host, tillerkv_bytes actor_id);
+// These two yield at once: a stream of tillerkv_host_event; one tillerkv_host_statistics.
+tillerkv_future* tillerkv_read_host_events(tillerkv_handle host);
+tillerkv_future* tillerkv_get_host_statistics(tillerkv_handle host);
+tillerkv_future* tillerkv_drain_host(tillerkv_handle host, tillerkv_timeout timeout);
+tillerkv_future* tillerkv_close_host(tillerkv_handle host, tillerkv_timeout timeout);
+// Yields one tillerkv_lease_record, or none.
+tillerkv_future* tillerkv_locate_actor(tillerkv_handle database, tillerkv_bytes actor_set, tillerkv_bytes actor_id,
+                                       tillerkv_timeout timeout);
+// Yields tillerkv_host_record elements.
+tillerkv_future* tillerkv_list_actor_hosts(tillerkv_handle database, tillerkv_bytes actor_set,
+                                           tillerkv_timeout timeout);
 
 // Queues. To consume, repeat tillerkv_claim_messages until it yields nothing. For each claim, run a function that
 // handles the result of tillerkv_take_message. If that run fails, call tillerkv_release_claim.

@@ -4,6 +4,7 @@
 #include "client/host/actor_names.h"
 #include "client/session/fence_watch.h"
 #include "client/session/session_pipeline.h"
+#include "client/session/session_services.h"
 #include "client/transaction/run_step.h"
 #include "client/transaction/version_read.h"
 #include "common/test_hooks.h"
@@ -85,6 +86,11 @@ Future<CachedSnapshot> Session::get_cached_snapshot(Timeout timeout) const {
   const ClientCore::LoopLock lock = core.try_lock_loop();
   return core.start_operation<CachedSnapshot>(
       [state = state_, deadline = core.compute_deadline(timeout)](Promise<CachedSnapshot> promise) {
+        client::LeaseHolder& leases = state->core->get_session_services().leases;
+        if (Result<void> confirmed = leases.check_confirmation(state->entry->lease_id);
+            !confirmed && !state->entry->is_fenced) {
+          return promise.set_result(std::unexpected(std::move(confirmed.error())));
+        }
         state->entry->pipeline->create_snapshot(deadline, std::move(promise));
       });
 }

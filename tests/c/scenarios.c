@@ -157,6 +157,32 @@ static void check_inherited_future(tillerkv_handle db) {
   tillerkv_release_handle(tx);
 }
 
+static bool count_request_once(tillerkv_handle tx, void* call_count) {
+  tillerkv_future* lookup = tillerkv_find_request_result(tx);
+  const tillerkv_result stored = *tillerkv_wait_for_result(lookup);
+  if (stored.element_count == 1) assert(memcmp(((const tillerkv_bytes*)stored.elements)->data, "result", 6) == 0);
+  tillerkv_free_future(lookup);
+  if (stored.error != NULL || stored.element_count == 1) return stored.error == NULL;
+  ++*(int*)call_count;
+  return tillerkv_store_request_result(tx, view_text("result")) == NULL;
+}
+
+static void check_actor_request(tillerkv_handle db) {
+  const tillerkv_host_options options = {.request_prefix = view_text("requests/{}")};
+  const tillerkv_handle host = take_number(tillerkv_open_actor_host(db, view_text("c"), view_text("host"), options));
+  const tillerkv_handle call = take_number(tillerkv_create_actor_call(host, view_text("a"), view_text("1"), NULL, 0));
+  int call_count = 0;
+  assert(tillerkv_run(call, count_request_once, &call_count, 0, 0) == NULL);
+  const int first_count = call_count;
+  assert(tillerkv_run(call, count_request_once, &call_count, 0, 0) == NULL);
+  assert(first_count > 0 && call_count == first_count);
+  expect_failed_future(tillerkv_begin(call, false, 0), TILLERKV_INVALID_ARGUMENT);
+  take_number(tillerkv_close_host(host, 0));
+  expect_error(tillerkv_run(call, count_request_once, &call_count, 0, 0), TILLERKV_CLOSED);
+  tillerkv_release_handle(call);
+  tillerkv_release_handle(host);
+}
+
 // The exit must finish these commits, and report the one that fails.
 static void discard_commits(tillerkv_handle db) {
   for (int index = 0; index < 21; ++index) {
@@ -178,6 +204,7 @@ int main(int argc, char** argv) {
   check_unretrieved_batch(db);
   check_unretrieved_page(db);
   check_unretrieved_claim_and_cancelled_revocation(db);
+  check_actor_request(db);
   discard_next_attempt(db);
   check_inherited_future(db);
   discard_commits(db);

@@ -8,6 +8,7 @@ The methods, their positional arguments and their results are those of the block
 method without arguments, and object 0 is the module. Bytes are {"bytes": hex}, integers {"int": decimal}, tuples
 arrays, and handles {"object": index, "class": name}. For each call of its function, `run` replies {"call": transaction}
 and waits until {"has_failed": bool} arrives. A failed function makes `run` reply {"has_failed": true}.
+With a `request_id`, that message also has the function's "result", and `run` replies with the call's.
 
 A dictionary is an array of pairs, a LeaseRecord {"lease_record": fields}, and an error inside a result {"error_value":
 fields}. A Change is {"change": fields}, with five fields for each mutation, of which the unused ones are null.
@@ -65,6 +66,10 @@ def decode_value(fields):
 
 def convert_result(method, result):
     """Restores the tuples, which JSON turns into lists."""
+    if method == "get_statistics" and len(result) == len(tillerkv.ActorHostStatistics._fields):
+        return tillerkv.ActorHostStatistics(*result)
+    if method == "list_actor_hosts":
+        return list(map(tillerkv.ActorHostRecord._make, result))
     if result is not None and method in TUPLE_CLASS_BY_METHOD:
         return TUPLE_CLASS_BY_METHOD[method](*result)
     if method in ("get_range", "read_page"):
@@ -178,8 +183,9 @@ class Driver:
         function = arguments.pop("fn", None) or arguments.pop("handler", None)
         if "ranges" in arguments:
             arguments["ranges"] = [tillerkv.Range(*bounds) for bounds in arguments["ranges"]]
-        if "ttl" in arguments:
-            arguments["ttl"] = float(arguments["ttl"])
+        for name in {"ttl", "idle_timeout"} & arguments.keys():
+            arguments[name] = float(arguments[name])
+        has_request_id = arguments.get("request_id") is not None
         if arguments.get("timeout") is not None:
             arguments["timeout"] = min(float(arguments["timeout"]), MAX_TIMEOUT)
         request_id = next(self.request_ids)
@@ -188,24 +194,29 @@ class Driver:
         encoded_arguments = encode_value(list(arguments.values()))
         self.send_message({"id": request_id, "target": index, "method": method, "arguments": encoded_arguments})
         if method != "submit":
-            return self.receive_result(request_id, method, function)
+            return self.receive_result(request_id, method, function, has_request_id)
         executor = concurrent.futures.ThreadPoolExecutor(1)
-        future = executor.submit(self.receive_result, request_id, method, function)
+        future = executor.submit(self.receive_result, request_id, method, function, has_request_id)
         executor.shutdown(wait=False)
         return future
 
-    def receive_result(self, request_id, method, function):
+    def receive_result(self, request_id, method, function, has_request_id):
         while "call" in (reply := self.reply_queues[request_id].get()):
             messages = [tillerkv.Message(*reply["message"])] if reply.get("message") else []
             try:
                 function_result, function_error = function(reply["call"], *messages), None
             except Exception as error:
-                function_error = error
-            self.send_message({"id": request_id, "has_failed": function_error is not None})
+                function_result, function_error = None, error
+            result = encode_value(function_result) if has_request_id else None
+            self.send_message({"id": request_id, "has_failed": function_error is not None, "result": result})
         del self.reply_queues[request_id]
         assert "has_exited" not in reply
         if "error" in reply:
             raise create_error(reply["error"])
         if "has_failed" in reply:
             raise function_error
-        return function_result if method in ("run", "submit") else convert_result(method, reply["result"])
+        return (
+            function_result
+            if method in ("run", "submit") and not has_request_id
+            else convert_result(method, reply["result"])
+        )

@@ -2,7 +2,19 @@
 
 from . import testing as testing  # noqa: F401
 from . import tuple as tuple  # noqa: F401
-from ._blocking import ChangeFeed, Database, OwnerLease, Session, Snapshot, Stream, Transaction, Watch, connect
+from ._actor_hosts import ActorHostEvent, ActorHostRecord, ActorHostStatistics
+from ._blocking import (
+    ActorHost,
+    ChangeFeed,
+    Database,
+    OwnerLease,
+    Session,
+    Snapshot,
+    Stream,
+    Transaction,
+    Watch,
+    connect,
+)
 from ._cached_snapshot import CachedSnapshot
 from ._change_feed import Change, Mutation
 from ._common import CommitId, Message, Outcome, Range, Statistics, get_prefix_range
@@ -16,6 +28,7 @@ from ._errors import (
     LeaseEndedError,
     LeaseRecord,
     NoLeaderError,
+    NotOwnerError,
     OutOfSpaceError,
     OutcomeDiscardedError,
     OverloadedError,
@@ -39,6 +52,10 @@ from ._run_record import RunRecord
 
 __all__ = [
     "AbortedError",
+    "ActorHost",
+    "ActorHostEvent",
+    "ActorHostRecord",
+    "ActorHostStatistics",
     "CachedSnapshot",
     "Change",
     "ChangeFeed",
@@ -55,6 +72,7 @@ __all__ = [
     "Message",
     "Mutation",
     "NoLeaderError",
+    "NotOwnerError",
     "OutOfSpaceError",
     "Outcome",
     "OutcomeDiscardedError",

@@ -7,9 +7,10 @@ import math
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
-from . import _common, _native, _ownership, _pending_work, _reachability, _submission
+from . import _actor_hosts, _common, _native, _ownership, _pending_work, _reachability, _submission
+from ._actor_hosts import ActorHostEvent, ActorHostRecord
 from ._call_group import CallGroup, manual_leases, process_calls
 from ._change_feed import Change, ChangeFeedBase
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
@@ -266,19 +267,8 @@ def _abandon_runs_of_thread(is_closing: Callable[[_TransactionSource], bool]) ->
             attempts[0].abandon_run()
 
 
-class Session(_TransactionSource, _common.SessionBase):
-    """One generation of a client ID. Its commits raise SessionFencedError once a newer session has been opened.
-
-    With `cache_ranges`, concurrent calls of `run` and `submit` execute in call order. Each function starts when the
-    previous one's commit has been submitted, and sees its writes. As a context manager, the session closes at the end.
-    """
-
-    __slots__ = ("_calls", "_lease")
-
-    def __init__(self, database: _native.Database, database_calls: CallGroup, session: _native.Session) -> None:
-        super().__init__(database, session)
-        self._calls = CallGroup(database_calls)
-        self._lease: OwnerLease | None = None
+class _SubmittingSource(_TransactionSource):
+    __slots__ = ()
 
     def submit(
         self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT, *, record: RunRecord | None = None
@@ -300,6 +290,21 @@ class Session(_TransactionSource, _common.SessionBase):
             raise
         finally:
             run.finish_run()
+
+
+class Session(_SubmittingSource, _common.SessionBase):
+    """One generation of a client ID. Its commits raise SessionFencedError once a newer session has been opened.
+
+    With `cache_ranges`, concurrent calls of `run` and `submit` execute in call order. Each function starts when the
+    previous one's commit has been submitted, and sees its writes. As a context manager, the session closes at the end.
+    """
+
+    __slots__ = ("_calls", "_lease")
+
+    def __init__(self, database: _native.Database, database_calls: CallGroup, session: _native.Session) -> None:
+        super().__init__(database, session)
+        self._calls = CallGroup(database_calls)
+        self._lease: OwnerLease | None = None
 
     def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Returns once a newer session has been opened. RequestTimeoutError does not prove that there is none."""
@@ -384,6 +389,14 @@ class OwnerLease(_ownership.OwnerLeaseBase):
         finally:
             watch.cancel()
 
+    def wait_until_unconfirmed(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Returns when `is_confirmed` is false. Unlike `wait_until_ended`, it needs no connection."""
+        watch = self._lease.watch_confirmation(timeout)
+        try:
+            wait_for(watch.operation)
+        finally:
+            watch.cancel()
+
     def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Ends the lease, which keeps its sessions until they are claimed."""
         _abandon_runs_of_thread(lambda source: isinstance(source, Session) and source._lease is self)
@@ -395,6 +408,98 @@ class OwnerLease(_ownership.OwnerLeaseBase):
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
         with _common.suppress_close_error(exception_type):
             self.close()
+
+
+class _ActorCall(_SubmittingSource):
+    """The source of one call of an actor host."""
+
+    __slots__ = ("_calls",)
+
+    def __init__(self, host: "ActorHost", actor_id: bytes, request_id: bytes | None, prefetch: Iterable[bytes]) -> None:
+        self._database, self._calls, self._is_cached = host._database, host._calls, True
+        self._source = cast(Any, _actor_hosts.NativeCall(host._host, actor_id, request_id, prefetch))
+
+
+def _call_once(fn: Callable[[Transaction], _T], tx: Transaction) -> _T:
+    is_stored, stored_result = wait_for(_native.find_request_result(tx._transaction))
+    if is_stored:
+        return cast(_T, stored_result)
+    result = fn(tx)
+    _common.check_function_result(result)
+    _native.store_request_result(tx._transaction, result)
+    return result
+
+
+def _wrap_request(fn: Callable[[Transaction], _T]) -> Callable[[Transaction], _T]:
+    return lambda tx: _call_once(fn, tx)
+
+
+class ActorHost(_actor_hosts.ActorHostBase):
+    """Runs the calls of the actors that this process owns. Its database keeps it until `close`."""
+
+    __slots__ = ("_calls",)
+
+    def __init__(self, database: _native.Database, database_calls: CallGroup, host: _native.ActorHost) -> None:
+        super().__init__(database, host)
+        self._calls = CallGroup(database_calls)
+
+    def run(
+        self,
+        actor_id: bytes,
+        fn: Callable[[Transaction], _T],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        request_id: bytes | None = None,
+        prefetch: Iterable[bytes] = (),
+        record: RunRecord | None = None,
+    ) -> _T:
+        """Like `run` of a cached session. Raises NotOwnerError if another host has the actor.
+
+        With `request_id`, the call takes effect at most once, and `fn` must return None or up to 1,024 bytes.
+        The keys of `prefetch` are read while the actor's earlier calls run.
+        """
+        function = fn if request_id is None else _wrap_request(fn)
+        return _ActorCall(self, actor_id, request_id, prefetch).run(function, timeout, record=record)
+
+    def submit(
+        self,
+        actor_id: bytes,
+        fn: Callable[[Transaction], _T],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        request_id: bytes | None = None,
+        prefetch: Iterable[bytes] = (),
+        record: RunRecord | None = None,
+    ) -> concurrent.futures.Future[_T]:
+        """Starts `run` without waiting; see `Session.submit`."""
+        function = fn if request_id is None else _wrap_request(fn)
+        return _ActorCall(self, actor_id, request_id, prefetch).submit(function, timeout, record=record)
+
+    def read_events(self, timeout: float = math.inf) -> Stream[ActorHostEvent]:
+        """Ends after `close`. Equal unread events coalesce. `timeout` bounds the wait for each."""
+        return Stream(self._database, self._host.read_events(), timeout, ActorHostEvent._make, self._events)
+
+    def drain(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Lets the other hosts take all actors, for good. Returns when it owns none, or all hosts are draining."""
+        wait_for(self._host.drain(timeout))
+
+    def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Drains, refuses further calls, waits for the earlier ones, and ends the lease; see `Session.close`."""
+        self._close(timeout, can_raise=True)
+
+    def _close(self, timeout: float, can_raise: bool) -> None:
+        _abandon_runs_of_thread(lambda source: source._calls is self._calls)
+        wait_for(self._host.close(timeout))
+        self._calls.wait_for_calls()
+        self._calls.report_failures(can_raise)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        with _common.suppress_close_error(exception_type):
+            self._calls.wait_for_calls()  # The drain would fail those that have not started.
+            self._close(DEFAULT_TIMEOUT, can_raise=exception_type is None)
 
 
 class Database(_TransactionSource, _common.DatabaseBase):
@@ -546,6 +651,43 @@ class Database(_TransactionSource, _common.DatabaseBase):
     ) -> list[bytes]:
         """Returns the client IDs that the lease owns, or one of `part_count` disjoint parts of about equal size."""
         return wait_for(_native.list_sessions(self._database, lease_id, part_index, part_count, timeout))
+
+    def open_actor_host(
+        self,
+        actor_set: bytes,
+        name: bytes,
+        *,
+        value: bytes = b"",
+        ttl: float = 2.0,
+        idle_timeout: float = 300.0,
+        cache_prefixes: Iterable[bytes] = (),
+        request_prefix: bytes | None = None,
+        request_history: int = 64,
+        max_pool_size: int = 1024,
+        pipeline_depth: int = 16,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> ActorHost:
+        """Joins the hosts of `actor_set`, and ends an older one of that name. In a prefix, {} is the actor ID."""
+        prefixes = _actor_hosts.list_strings(cache_prefixes, "cache_prefixes")
+        limits = request_history, max_pool_size, pipeline_depth
+        opening = _native.open_actor_host(
+            self._database, actor_set, name, value, ttl, idle_timeout, prefixes, request_prefix, *limits, timeout
+        )
+        try:
+            host = ActorHost(self._database, self._calls, wait_for(opening.operation))
+            opening.accept()
+            return host
+        finally:
+            opening.cancel()
+
+    def locate_actor(self, actor_set: bytes, actor_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> LeaseRecord | None:
+        """Returns the actor's probable host from a cached directory, or None if it has no live one."""
+        fields = wait_for(_native.locate_actor(self._database, actor_set, actor_id, timeout))
+        return LeaseRecord(*fields) if fields else None
+
+    def list_actor_hosts(self, actor_set: bytes, timeout: float = DEFAULT_TIMEOUT) -> list[ActorHostRecord]:
+        """Returns the live hosts by ascending name, from that directory."""
+        return _actor_hosts.convert_hosts(wait_for(_native.list_actor_hosts(self._database, actor_set, timeout)))
 
     def close(self, timeout: float = math.inf) -> None:
         """Refuses further calls of `run`, `submit` and `commit`, and waits for the earlier ones within their timeouts.

@@ -129,6 +129,13 @@ class LeaseEndedError(Error):
     code = "lease_ended"
 
 
+class NotOwnerError(Error):
+    """The call has not taken effect and cannot, because this host does not own the actor. `owner` probably does."""
+
+    code = "not_owner"
+    owner: LeaseRecord | None = None
+
+
 class InvalidArgumentError(Error, ValueError):
     """An argument is invalid, or the transaction has ended."""
 
@@ -193,6 +200,6 @@ def create_error(
     error.sequence = sequence
     error.version = version or None
     error.conflict_range = (conflict_begin, conflict_end) if conflict_end else None
-    if owner and isinstance(error, SessionOwnedError):
+    if owner and isinstance(error, (SessionOwnedError, NotOwnerError)):
         error.owner = LeaseRecord(*owner)
     return error

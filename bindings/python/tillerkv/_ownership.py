@@ -38,6 +38,11 @@ class OwnerLeaseBase:
     def value(self) -> bytes:
         return self._lease.get_value()
 
+    @property
+    def is_confirmed(self) -> bool:
+        """False after the end, or one TTL after the last confirmed renewal was sent. It may become true again."""
+        return self._lease.is_confirmed()
+
     def renew(self) -> None:
         """With renew="manual", call this several times per TTL. Does not wait. Raises LeaseEndedError after the end."""
         self._lease.renew()

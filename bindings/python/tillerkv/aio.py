@@ -15,7 +15,8 @@ import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator
 from typing import Any, Self, TypeVar, cast, overload
 
-from . import _common, _native, _ownership, _pending_work
+from . import _actor_hosts, _common, _native, _ownership, _pending_work
+from ._actor_hosts import ActorHostEvent, ActorHostRecord
 from ._awaited_tasks import watch_awaited_tasks
 from ._call_order import CallWait, CheckQueues, Turn
 from ._change_feed import Change, ChangeFeedBase
@@ -26,7 +27,18 @@ from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
 from ._shutdown_observer import register_shutdown_observer
 
-__all__ = ["ChangeFeed", "Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
+__all__ = [
+    "ActorHost",
+    "ChangeFeed",
+    "Database",
+    "OwnerLease",
+    "Session",
+    "Snapshot",
+    "Stream",
+    "Transaction",
+    "Watch",
+    "connect",
+]
 
 _T = TypeVar("_T")
 _CallerId = tuple[bytes | None, int | None]
@@ -721,11 +733,104 @@ class OwnerLease(_ownership.OwnerLeaseBase):
         finally:
             watch.cancel()
 
+    async def wait_until_unconfirmed(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        watch = self._lease.watch_confirmation(timeout)
+        try:
+            await _wait_for(watch.operation)
+        finally:
+            watch.cancel()
+
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         try:
             await _start_created_tasks()
         finally:
             closing = self._lease.close(timeout)
+        await _wait_for(closing)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        with _common.suppress_close_error(exception_type):
+            await self.close()
+
+
+class _ActorCall(_TransactionSource):
+    """The source of one call of an actor host."""
+
+    __slots__ = ()
+    _call_order = _CallOrder(is_session=True)  # It defers no call, because a host has no `begin`.
+
+    def __init__(self, host: "ActorHost", actor_id: bytes, request_id: bytes | None, prefetch: Iterable[bytes]) -> None:
+        self._database, self._is_cached = host._database, True
+        self._source = cast(Any, _actor_hosts.NativeCall(host._host, actor_id, request_id, prefetch))
+
+
+async def _call_once(fn: Callable[[Transaction], Any], tx: Transaction) -> Any:
+    is_stored, result = await tx._await_read(_native.find_request_result)
+    if not is_stored:
+        result = fn(tx)
+        if inspect.isawaitable(result):
+            result = await result
+        _native.store_request_result(tx._transaction, result)
+    return result
+
+
+class ActorHost(_actor_hosts.ActorHostBase):
+    """Concurrent calls of `run` for one actor execute in the order in which they start."""
+
+    __slots__ = ()
+
+    @overload
+    async def run(
+        self,
+        actor_id: bytes,
+        fn: Callable[[Transaction], Awaitable[_T]],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        request_id: bytes | None = None,
+        prefetch: Iterable[bytes] = (),
+        record: RunRecord | None = None,
+    ) -> _T:
+        ...
+
+    @overload
+    async def run(
+        self,
+        actor_id: bytes,
+        fn: Callable[[Transaction], _T],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        request_id: bytes | None = None,
+        prefetch: Iterable[bytes] = (),
+        record: RunRecord | None = None,
+    ) -> _T:
+        ...
+
+    async def run(
+        self,
+        actor_id: bytes,
+        fn: Callable[[Transaction], Any],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        request_id: bytes | None = None,
+        prefetch: Iterable[bytes] = (),
+        record: RunRecord | None = None,
+    ) -> Any:
+        function: Any = fn if request_id is None else functools.partial(_call_once, fn)
+        return await _ActorCall(self, actor_id, request_id, prefetch).run(function, timeout, record=record)
+
+    def read_events(self, timeout: float = math.inf) -> Stream[ActorHostEvent]:
+        return Stream(self._database, self._host.read_events(), timeout, ActorHostEvent._make, self._events)
+
+    async def drain(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await _wait_for(self._host.drain(timeout))
+
+    async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        try:
+            await _start_created_tasks()
+        finally:
+            closing = self._host.close(timeout)
         await _wait_for(closing)
 
     async def __aenter__(self) -> Self:
@@ -839,6 +944,42 @@ class Database(_TransactionSource, _common.DatabaseBase):
         self, lease_id: int, timeout: float = DEFAULT_TIMEOUT, *, part_index: int = 0, part_count: int = 1
     ) -> list[bytes]:
         return await _wait_for(_native.list_sessions(self._database, lease_id, part_index, part_count, timeout))
+
+    async def open_actor_host(
+        self,
+        actor_set: bytes,
+        name: bytes,
+        *,
+        value: bytes = b"",
+        ttl: float = 2.0,
+        idle_timeout: float = 300.0,
+        cache_prefixes: Iterable[bytes] = (),
+        request_prefix: bytes | None = None,
+        request_history: int = 64,
+        max_pool_size: int = 1024,
+        pipeline_depth: int = 16,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> ActorHost:
+        prefixes = _actor_hosts.list_strings(cache_prefixes, "cache_prefixes")
+        limits = request_history, max_pool_size, pipeline_depth
+        opening = _native.open_actor_host(
+            self._database, actor_set, name, value, ttl, idle_timeout, prefixes, request_prefix, *limits, timeout
+        )
+        try:
+            host = ActorHost(self._database, await _wait_for(opening.operation))
+            opening.accept()
+            return host
+        finally:
+            opening.cancel()
+
+    async def locate_actor(
+        self, actor_set: bytes, actor_id: bytes, timeout: float = DEFAULT_TIMEOUT
+    ) -> LeaseRecord | None:
+        fields = await _wait_for(_native.locate_actor(self._database, actor_set, actor_id, timeout))
+        return LeaseRecord(*fields) if fields else None
+
+    async def list_actor_hosts(self, actor_set: bytes, timeout: float = DEFAULT_TIMEOUT) -> list[ActorHostRecord]:
+        return _actor_hosts.convert_hosts(await _wait_for(_native.list_actor_hosts(self._database, actor_set, timeout)))
 
     async def close(self, timeout: float = math.inf) -> None:
         """Cancellation ends the wait for the earlier calls, as `timeout` does, except at the end of `asyncio.run`."""

@@ -100,7 +100,7 @@ class ActorSet {
     if (!recorder_.draw_one_in(8)) {
       options.cache_prefixes.push_back(options_.key_prefix + (recorder_.draw_one_in(4) ? "{}/note/" : "{}/"));
     }
-    if (recorder_.draw_one_in(2)) options.cache_prefixes.push_back(options.request_prefix);
+    if (recorder_.draw_one_in(2)) options.cache_prefixes.push_back(*options.request_prefix);
     if (recorder_.draw_one_in(2)) options.max_pool_size = 1 + recorder_.draw_below(2);
     if (recorder_.draw_one_in(2)) options.idle_timeout = options_.max_short_timeout;
     if (recorder_.draw_one_in(4)) options.pipeline_depth = 1 + recorder_.draw_below(3);

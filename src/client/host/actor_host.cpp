@@ -61,6 +61,11 @@ Error detail::make_request_result_error() {
                       "the function of a call with a request_id must yield void, std::string or RequestResult");
 }
 
+const char* get_event_name(ActorHostEvent::Kind kind) {
+  constexpr std::array kNames = {"deactivated", "written", "unconfirmed", "confirmed", "ended"};
+  return kNames.at(std::to_underlying(kind));
+}
+
 const LeaseRecord& ActorHost::get_lease() const { return state_->get_record(); }
 
 Transaction ActorHost::begin_run(std::string_view actor_id, const ActorCallOptions& options) const {

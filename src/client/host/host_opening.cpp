@@ -39,8 +39,8 @@ Result<HostConfiguration> parse_options(std::string_view actor_set, const ActorH
     RETURN_IF_ERROR(prefix);
     configuration.cache_prefixes.push_back(std::move(*prefix));
   }
-  if (options.request_prefix.empty()) return configuration;
-  Result<KeyTemplate> prefix = KeyTemplate::parse_template("request_prefix", options.request_prefix);
+  if (!options.request_prefix) return configuration;
+  Result<KeyTemplate> prefix = KeyTemplate::parse_template("request_prefix", *options.request_prefix);
   RETURN_IF_ERROR(prefix);
   configuration.request_prefix = std::move(*prefix);
   return configuration;
@@ -82,9 +82,9 @@ Future<ActorHost> open_host(std::shared_ptr<ClientCore> core, std::string actor_
   directory->add_observer([weak_usage = std::weak_ptr(usage)] { return !weak_usage.expired(); });
   const ActorSetNames& names = directory->get_names();
   Result<void> prepared;
-  if (!options.request_prefix.empty()) {
+  if (options.request_prefix) {
     const auto function = [&](Transaction& transaction) {
-      return register_request_prefix(transaction, names.make_configuration_key(), options.request_prefix);
+      return register_request_prefix(transaction, names.make_configuration_key(), *options.request_prefix);
     };
     prepared = co_await detail::run_attempts(
         Transaction(RunStep::begin_run(core, nullptr, deadline - core->get_loop().get_time())), function);
@@ -94,7 +94,8 @@ Future<ActorHost> open_host(std::shared_ptr<ClientCore> core, std::string actor_
   if (!prepared) co_return std::unexpected(std::move(prepared.error()));
 
   const Result<OwnerLease> lease = co_await core->get_session_services().leases.open_lease(
-      names.make_lease_name(options.name), {.ttl = options.ttl, .value = options.value}, deadline);
+      names.make_lease_name(options.name),
+      {.ttl = options.ttl, .value = options.value, .stop_token = options.stop_token}, deadline);
   if (!lease) co_return std::unexpected(lease.error());
   const auto pool = std::make_shared<SessionPool>(*core, *lease, options.max_pool_size);
   Result<std::shared_ptr<SessionState>> session = co_await pool->open_session(deadline);
@@ -109,7 +110,7 @@ Future<ActorHost> open_host(std::shared_ptr<ClientCore> core, std::string actor_
   const auto host = std::make_shared<HostState>(
       std::move(configuration), *lease, LeaseRecord{lease->get_id(), options.name, options.value, /*is_live=*/true},
       directory, pool,
-      std::make_shared<GroupClaimer>(*core, directory, pool, std::move(*session), options.request_prefix));
+      std::make_shared<GroupClaimer>(*core, directory, pool, std::move(*session), options.request_prefix.value_or("")));
   host->start_host();
   co_return ActorHost(host);
 }

@@ -110,11 +110,10 @@ void HostState::create_snapshot(const std::string& actor_id, Instant deadline, P
   if (actor == nullptr || !actor->is_active() || !owns_group(actor->get_group())) {
     return promise.set_result(std::unexpected(make_inactive_error(actor_id)));
   }
-  const Instant now = core_->get_loop().get_time();
-  if (now >= LeaseState::get_state(lease_)->get_unconfirmed_time()) {
-    return promise.set_result(std::unexpected(classify_unapplied_error(format_error(
-        ErrorCode::unavailable, "no renewal of the host's lease was confirmed for one TTL, so it may have ended"))));
+  if (Result<void> confirmed = LeaseState::get_state(lease_)->check_confirmation(); !confirmed) {
+    return promise.set_result(std::unexpected(std::move(confirmed.error())));
   }
+  const Instant now = core_->get_loop().get_time();
   actor->record_use(now);
   if (!actor->is_loading() || now >= deadline) return actor->create_snapshot(deadline, std::move(promise));
   core_->get_delays().schedule_task(

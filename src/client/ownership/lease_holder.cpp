@@ -14,6 +14,12 @@ constexpr Duration kCallPollInterval = 2ms;
 
 }  // namespace
 
+Result<void> LeaseState::check_confirmation() const {
+  if (core->compute_deadline({}) < get_unconfirmed_time()) return {};
+  return std::unexpected(classify_unapplied_error(format_error(
+      ErrorCode::unavailable, "no renewal of lease {} was confirmed for one TTL, so it may have ended", record.id)));
+}
+
 LeaseHolder::LeaseHolder(const std::shared_ptr<ClientCore>& core, EventLoop& renewal_loop)
     : core_(*core), owner_(core), renewer_(core->get_loop(), renewal_loop, core->get_dispatcher().get_connections()) {}
 
@@ -139,6 +145,25 @@ void LeaseHolder::handle_lease_end(std::uint64_t lease_id) {
     if (session->entry->lease_id == lease_id) core_.get_sessions().fence_session(session->entry);
   }
   while (!lease.end_waiters.is_empty()) lease.end_waiters.complete_oldest(core_, {});
+  notify_when_unconfirmed(held.mapped());
+}
+
+void LeaseHolder::notify_when_unconfirmed(const std::shared_ptr<LeaseState>& lease) {
+  if (core_.is_closed()) return;
+  core_.get_delays().cancel_task(lease->confirmation_check);
+  if (lease->is_ended || !lease->check_confirmation()) {
+    // A waiter may wait again.
+    WaiterQueue<void> waiters = std::exchange(lease->confirmation_waiters, {});
+    while (!waiters.is_empty()) waiters.complete_oldest(core_, {});
+  } else if (!lease->confirmation_waiters.is_empty()) {
+    lease->confirmation_check = core_.get_delays().schedule_task(lease->get_unconfirmed_time(),
+                                                                 [this, lease] { notify_when_unconfirmed(lease); });
+  }
+}
+
+Result<void> LeaseHolder::check_confirmation(std::uint64_t lease_id) const {
+  const auto held = leases_.find(lease_id);
+  return held == leases_.end() ? Result<void>() : held->second->check_confirmation();
 }
 
 void LeaseHolder::close() {

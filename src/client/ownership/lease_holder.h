@@ -15,6 +15,8 @@ struct LeaseState {
   Error make_end_error() const { return format_error(ErrorCode::lease_ended, "lease {} has ended", record.id); }
   // H8. From this time on, the lease may have ended without notice, unless a later renewal is confirmed.
   Instant get_unconfirmed_time() const { return confirmed_time->load() + ttl; }
+  // Fails with `unavailable` from that time on.
+  Result<void> check_confirmation() const;
 
   const std::shared_ptr<ClientCore> core;
   const std::uint64_t token;
@@ -27,6 +29,8 @@ struct LeaseState {
   std::atomic<bool> is_abandoned = false;  // The client has closed.
   // Used only on the loop.
   WaiterQueue<void> end_waiters{};
+  WaiterQueue<void> confirmation_waiters{};  // Until it is unconfirmed.
+  DelayQueue::Handle confirmation_check{};
   std::stop_source watch_source{};
 };
 
@@ -47,6 +51,10 @@ class LeaseHolder {
   void end_all_leases(Task task);
   // Stops renewing, and fences the sessions of the lease. Does nothing unless it is held.
   void handle_lease_end(std::uint64_t lease_id);
+  // Completes the lease's confirmation_waiters once it is unconfirmed.
+  void notify_when_unconfirmed(const std::shared_ptr<LeaseState>& lease);
+  // See LeaseState. Succeeds for a lease that is not held.
+  Result<void> check_confirmation(std::uint64_t lease_id) const;
   void close();
 
  private:

@@ -46,6 +46,18 @@ Future<void> OwnerLease::wait_until_ended(const WatchOptions& options) const {
   });
 }
 
+bool OwnerLease::is_confirmed() const {
+  return !state_->is_ended && !state_->is_abandoned && !state_->core->is_lost_by_fork() && state_->check_confirmation();
+}
+
+Future<void> OwnerLease::wait_until_unconfirmed(const WatchOptions& options) const {
+  if (state_->is_ended) return make_ready_future();
+  return state_->core->start_operation<void>([state = state_, options](Promise<void> promise) {
+    state->confirmation_waiters.add_waiter(*state->core, options, std::move(promise), "the lease was unconfirmed");
+    state->core->get_session_services().leases.notify_when_unconfirmed(state);
+  });
+}
+
 Future<void> OwnerLease::close(Timeout timeout) const {
   if (state_->is_ended) return make_ready_future();
   return call_lease_holder<void>(*state_->core, [lease_id = get_id(), timeout](client::LeaseHolder& leases) {

@@ -27,7 +27,7 @@ def connect(addresses, cluster_id, tls_directory, cache_memory_bytes):
 objects = [
     types.SimpleNamespace(connect=connect, get_prefix_range=tillerkv.get_prefix_range, RunRecord=tillerkv.RunRecord)
 ]
-# By request ID: whether the running transaction function has failed.
+# By request ID: the message that ends the running transaction function.
 function_results = {}
 
 
@@ -53,7 +53,7 @@ def encode_records(value):
         return {"change": value}
     if isinstance(value, tillerkv.LeaseRecord):
         return {"lease_record": value}
-    return list(map(encode_records, value)) if isinstance(value, list) else value
+    return list(map(encode_records, value)) if isinstance(value, list | tillerkv.ActorHostRecord) else value
 
 
 def encode_error(error):
@@ -68,11 +68,16 @@ def send_reply(reply):
 async def call_function(request_id, tx, message=None):
     send_reply({"id": request_id, "call": weakref.proxy(tx), "message": message})
     function_results[request_id] = asyncio.get_running_loop().create_future()
-    if await asyncio.shield(function_results[request_id]):
+    ending = await asyncio.shield(function_results[request_id])
+    if ending["has_failed"]:
         raise FunctionError
+    return ending["result"]
 
 
 async def call_method(request_id, target, method, arguments):
+    if method in ("run", "submit") and isinstance(target, tillerkv.aio.ActorHost):
+        options = dict(zip(["timeout", "request_id", "prefetch", "record"], arguments[1:]))
+        return await target.run(arguments[0], functools.partial(call_function, request_id), **options)
     if method in ("run", "submit"):
         return await target.run(functools.partial(call_function, request_id), arguments[0], record=arguments[1])
     if method == "open_sessions":
@@ -115,7 +120,7 @@ async def serve_requests():
         async for line in lines:
             request = json.loads(line, object_hook=decode_value)
             if "has_failed" in request:
-                function_results.pop(request["id"]).set_result(request["has_failed"])
+                function_results.pop(request["id"]).set_result(request)
             else:
                 tasks.create_task(serve_request(request))
 

@@ -34,13 +34,13 @@ struct FeedReader {
 
 // std::monostate stands for the module.
 using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RangeIterator, RunRecord,
-                            OwnerLease, StreamReader, FeedReader, CachedSnapshot>;
+                            OwnerLease, StreamReader, FeedReader, CachedSnapshot, ActorHost>;
 
 // Guards the two containers and standard output.
 std::mutex mutex;
 std::deque<Object> objects(1);
 // By request ID, for each transaction function that is running.
-std::map<std::uint64_t, Promise<void>> function_results;
+std::map<std::uint64_t, Promise<RequestResult>> function_results;
 thread_local std::uint64_t current_request_id = 0;
 
 Object& get_object(std::size_t index) {
@@ -92,6 +92,13 @@ Json encode_value(const LeaseRecord& lease) {
 }
 Json encode_value(const SessionEvent& event) {
   return Json::array({encode_value(event.session), event.kind == SessionEvent::Kind::fenced ? "fenced" : "written"});
+}
+Json encode_value(const ActorHost& host) { return add_object(host, "ActorHost"); }
+Json encode_value(const ActorHostRecord& host) {
+  return {encode_value(host.lease), host.group_count, host.is_draining};
+}
+Json encode_value(const ActorHostEvent& event) {
+  return Json::array({event.actor_id.empty() ? Json() : encode_value(event.actor_id), get_event_name(event.kind)});
 }
 Json encode_value(const Change& change) {
   using enum ChangeMutation::Type;
@@ -157,12 +164,21 @@ void send_reply(std::uint64_t request_id, Json reply) {
   std::cout << reply << '\n' << std::flush;
 }
 
-Future<void> call_function(std::uint64_t request_id, const Transaction& transaction, const Json& message = {}) {
+Future<RequestResult> request_result(std::uint64_t request_id, const Transaction& transaction,
+                                     const Json& message = {}) {
   std::unique_lock lock(mutex);
-  Future<void> result = function_results[request_id].get_future();
+  Future<RequestResult> result = function_results[request_id].get_future();
   lock.unlock();
   send_reply(request_id, {{"call", encode_value(transaction)}, {"message", message}});
   return result;
+}
+
+Future<void> call_function(std::uint64_t request_id, const Transaction& transaction, const Json& message = {}) {
+  const Promise<void> promise;
+  request_result(request_id, transaction, message).then([promise](Result<RequestResult> result) {
+    promise.set_result(result ? Result<void>() : std::unexpected(std::move(result.error())));
+  });
+  return promise.get_future();
 }
 
 Json call_reader(const Reader& reader, const std::string& method, const Json& arguments) {
@@ -281,10 +297,63 @@ Json call_ownership_method(const Database& database, const std::string& method, 
   return encode_result(database.open_lease(parse_bytes(arguments[0]), options).wait());
 }
 
+std::vector<std::string> parse_strings(const Json& values) {
+  std::vector<std::string> strings;
+  for (const Json& value : values) strings.push_back(parse_bytes(value));
+  return strings;
+}
+
+std::optional<std::string> parse_optional_bytes(const Json& value) {
+  return value.is_null() ? std::nullopt : std::optional(parse_bytes(value));
+}
+
+Json call_actor_set_method(const Database& database, const std::string& method, const Json& arguments) {
+  const std::string actor_set = parse_bytes(arguments[0]);
+  const Timeout timeout = parse_timeout(arguments.back());
+  if (method == "list_actor_hosts") return encode_result(database.list_actor_hosts(actor_set, timeout).wait());
+  if (method == "locate_actor")
+    return encode_result(database.locate_actor(actor_set, parse_bytes(arguments[1]), timeout).wait());
+  const ActorHostOptions options{parse_bytes(arguments[1]),   parse_bytes(arguments[2]),
+                                 parse_timeout(arguments[3]), parse_timeout(arguments[4]),
+                                 parse_strings(arguments[5]), parse_optional_bytes(arguments[6]),
+                                 parse_integer(arguments[7]), parse_integer(arguments[8]),
+                                 parse_integer(arguments[9]), timeout};
+  return encode_result(database.open_actor_host(actor_set, options).wait());
+}
+
+ActorCallOptions parse_call_options(const Json& arguments) {
+  return {parse_optional_bytes(arguments[2]), parse_strings(arguments[3]), parse_record(arguments[4]),
+          parse_timeout(arguments[1])};
+}
+
+Json call_method(const ActorHost& host, const std::string& method, const Json& arguments) {
+  if (method == "lease") return encode_value(host.get_lease());
+  if (method == "deactivate") return encode_result(host.deactivate(parse_bytes(arguments[0])));
+  if (method == "get_statistics") {
+    const ActorHostStatistics totals = host.get_statistics();
+    return {totals.group_count, totals.active_actor_count, totals.pool_size, totals.call_count,
+            totals.cached_call_count};
+  }
+  if (method == "run") {
+    const auto function = [](Transaction& transaction) {
+      return request_result(current_request_id, transaction).wait();
+    };
+    return encode_result(host.run(parse_bytes(arguments[0]), function, parse_call_options(arguments)));
+  }
+  const Timeout timeout = parse_timeout(arguments.back());
+  if (method == "read_events") return encode_stream(host.read_events(), timeout);
+  if (method == "get_cached_snapshot")
+    return encode_result(host.get_cached_snapshot(parse_bytes(arguments[0]), timeout).wait());
+  return encode_result((method == "drain" ? host.drain(timeout) : host.close(timeout)).wait());
+}
+
 Json call_method(const OwnerLease& lease, const std::string& method, const Json& arguments) {
   if (method == "id") return lease.get_id();
   if (method == "name") return encode_value(lease.get_name());
   if (method == "value") return encode_value(lease.get_value());
+  if (method == "is_confirmed") return lease.is_confirmed();
+  if (method == "wait_until_unconfirmed")
+    return encode_result(lease.wait_until_unconfirmed({parse_timeout(arguments[0])}).wait());
   if (method == "renew") return encode_result(lease.renew());
   if (method == "close") return encode_result(lease.close(parse_timeout(arguments[0])).wait());
   return encode_result(lease.wait_until_ended({parse_timeout(arguments[0])}).wait());
@@ -347,6 +416,7 @@ Json call_method(const Database& database, const std::string& method, const Json
             .acknowledge_outcomes(parse_bytes(arguments[0]), parse_integer(arguments[1]), parse_timeout(arguments[2]))
             .wait());
   }
+  if (method.contains("actor")) return call_actor_set_method(database, method, arguments);
   if (method.starts_with("open_session")) return open_sessions(database, method, arguments);
   if (method == "read_session_events")
     return encode_stream(database.read_session_events(), parse_timeout(arguments[0]));
@@ -449,6 +519,13 @@ void serve_request(const Json& request) {
 
 void submit_call(const Json& request) {
   const std::uint64_t id = request["id"];
+  if (const auto* host = std::get_if<ActorHost>(&get_object(request["target"]))) {
+    const auto function = [id](Transaction& transaction) { return request_result(id, transaction); };
+    return host->run(parse_bytes(request["arguments"][0]), function, parse_call_options(request["arguments"]))
+        .then([id](const Result<RequestResult>& result) {
+          send_reply(id, result ? Json{{"result", encode_value(*result)}} : encode_error(result.error()));
+        });
+  }
   std::get<Session>(get_object(request["target"]))
       .run([id](Transaction& transaction) { return call_function(id, transaction); },
            parse_record(request["arguments"][1]), parse_timeout(request["arguments"][0]))
@@ -459,10 +536,10 @@ void submit_call(const Json& request) {
 
 void finish_function(const Json& request) {
   std::unique_lock lock(mutex);
-  const Promise<void> promise = function_results.extract(request["id"].get<std::uint64_t>()).mapped();
+  const Promise<RequestResult> promise = function_results.extract(request["id"].get<std::uint64_t>()).mapped();
   lock.unlock();
   promise.set_result(request["has_failed"] ? std::unexpected(Error{.code = ErrorCode::application_error})
-                                           : Result<void>());
+                                           : Result<RequestResult>(parse_optional_bytes(request["result"])));
 }
 
 void serve_requests() {
