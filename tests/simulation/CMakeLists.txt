@@ -32,7 +32,7 @@ add_test(NAME simulation_replay COMMAND bash -c "
 
 # Each test passes only if a check fails without the safeguard, in a seed that passes with it.
 foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_after_gap
-                  copy_differing_rows durable_abort fence gap_conflicts
+                  copy_differing_rows copy_file_patch durable_abort fence gap_conflicts
                   replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version
                   keep_caller_id outcome_generation reserved_sequences session_sequence_gap sessionless_abort
                   read_after_eviction

@@ -1,5 +1,7 @@
 #include "tests/support/memory_row_store.h"
 
+#include <xxhash.h>
+
 #include <mutex>
 #include <ranges>
 #include <set>
@@ -36,7 +38,7 @@ class MemoryFileReader final : public StagedFileReader {
   ByteReader reader_{rows_};
 };
 
-class MemoryRowStore final : public RowStore, private StagedFiles {
+class MemoryRowStore final : public RowStore, private StagedFiles, private CopyableFiles {
  public:
   MemoryRowStore(MemoryRowState& durable_state, MemoryRowStoreOptions options)
       : durable_state_(durable_state), options_(std::move(options)), state_(durable_state) {
@@ -86,6 +88,7 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
   }
 
   StagedFiles& get_staged_files() override { return *this; }
+  CopyableFiles& get_copyable_files() override { return *this; }
 
   Result<void> flush_writes() override {
     RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
@@ -319,6 +322,71 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
     return {};
   }
 
+  Result<void> write_file_part(std::string_view name, std::uint64_t offset, std::string_view content,
+                               std::uint64_t file_bytes) override {
+    std::unique_lock lock(mutex_);
+    std::string& rows = partial_files_[std::string(name)];
+    CHECK_EQ(rows.size(), offset);
+    if (rows.append(content).size() < file_bytes) return {};
+    const auto file = partial_files_.extract(std::string(name));
+    lock.unlock();
+    return write_file(name, file.mapped());
+  }
+
+  void set_boundary_keys(std::vector<std::string> /*keys*/) override {}
+
+  // A file has the oldest stored value of some keys, as if newer tables held the rest. Later offers replace it.
+  Result<CopyableFile> find_file(const KeyRange& range, std::uint64_t min_bytes) override {
+    constexpr std::size_t kMaxFileCount = 3;
+    constexpr std::size_t kRepliesPerFile = 8;
+    const std::lock_guard lock(mutex_);
+    std::string rows;
+    std::string end;
+    for (auto row = durable_state_.rows.lower_bound(range.begin);
+         row != durable_state_.rows.end() && row->first < range.end &&
+         rows.size() < kRepliesPerFile * options_.reply_bytes;
+         ++row) {
+      const std::optional<std::string>& value = row->second.begin()->second;
+      if (!value) continue;
+      append_row(rows, row->first, *value);
+      end = get_successor_key(row->first);
+    }
+    if (rows.size() < std::max<std::uint64_t>(min_bytes, 1)) return CopyableFile{.end = range.end};
+    CopyableFile file{std::to_string(XXH3_64bits(rows.data(), rows.size())), rows.size(), end};
+    if (offered_files_.size() == kMaxFileCount) offered_files_.erase(offered_files_.begin());
+    offered_files_[file.name] = std::move(rows);
+    return file;
+  }
+
+  Result<std::string> read_file(const std::string& name, std::uint64_t offset) override {
+    const std::lock_guard lock(mutex_);
+    const auto file = offered_files_.find(name);
+    if (file == offered_files_.end()) return make_error(ErrorCode::conflict, "file {} was replaced", name);
+    return file->second.substr(std::min(offset, file->second.size()), options_.reply_bytes);
+  }
+
+  Result<FileDifferences> list_differences(const std::string& name, const KeyRange& range, Version version) override {
+    constexpr std::size_t kMaxRangeCount = 8;
+    const std::lock_guard lock(mutex_);
+    const auto file = offered_files_.find(name);
+    if (file == offered_files_.end()) return make_error(ErrorCode::conflict, "file {} was replaced", name);
+    if (version < state_.gc_watermark) return make_error(ErrorCode::transaction_too_old, "version {} expired", version);
+    if (find_damage(range.begin, range.end)) return record_damage();
+    std::map<std::string_view, std::optional<std::string_view>> file_values;
+    for (const auto& [key, versions] : state_.rows) file_values[key] = std::nullopt;
+    for (ByteReader rows(file->second); !rows.is_at_end();) {
+      const std::string_view key = rows.read_string();
+      file_values[key] = rows.read_string();
+    }
+    FileDifferences differences{.end = range.end};
+    for (const auto& [key, value] : file_values) {
+      if (key < range.begin || key >= differences.end || value == read_value(key, version)) continue;
+      differences.ranges.push_back({std::string(key), get_successor_key(key)});
+      if (differences.ranges.size() == kMaxRangeCount) differences.end = get_successor_key(key);
+    }
+    return differences;
+  }
+
   Result<std::unique_ptr<StagedFileReader>> open_file(std::string_view name) override {
     const std::lock_guard lock(mutex_);
     const Result<std::string_view> rows = find_staged_rows(name);
@@ -472,6 +540,8 @@ class MemoryRowStore final : public RowStore, private StagedFiles {
   mutable std::mutex mutex_;
   MemoryRowState state_;
   std::optional<Error> damage_;
+  std::map<std::string, std::string> offered_files_;
+  std::map<std::string, std::string> partial_files_;
   std::vector<KeyRange> unflushed_erased_ranges_;
   // The keys that differ between state_ and durable_state_.
   std::set<std::string> dirty_keys_;

@@ -13,6 +13,7 @@
 #include "protocol/rows.h"
 #include "table/rows/buffer/empty_ranges.h"
 #include "table/rows/cache/cache_preloader.h"
+#include "table/rows/copy/copyable_tables.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/rocksdb/block_cache.h"
 #include "table/rows/rocksdb/damage_scanner.h"
@@ -124,7 +125,10 @@ class RocksRowStore final : public RowStore {
       RETURN_IF_ERROR(seal_buffer());
       if (has_unsealed_overlap()) return make_error(ErrorCode::out_of_space, "all write buffers wait for disk space");
     }
-    for (const KeyRange& range : ingestion.ranges) empty_ranges_.remove_range(range);
+    for (const KeyRange& range : ingestion.ranges) {
+      empty_ranges_.remove_range(range);
+      if (ingestion.has_outdated_rows) purger_.forget_purges(range);
+    }
     highest_version_ = std::max(highest_version_, ingestion.version);
     active_buffer_->record_version(ingestion.version);
     active_ingestions_.push_back(*rows);
@@ -133,6 +137,7 @@ class RocksRowStore final : public RowStore {
   }
 
   StagedFiles& get_staged_files() override { return database_.get_staged_directory(); }
+  CopyableFiles& get_copyable_files() override { return copyable_tables_; }
 
   Result<void> flush_writes() override {
     {
@@ -193,9 +198,9 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<RowChanges> read_changes(const KeyRange& range, Version base_version, Version last_version) override {
-    const std::shared_ptr<const ReadView> view = get_view();
-    RETURN_IF_ERROR(check_retention(base_version));
-    return database_.read_changes(*view, {range.begin, range.end, base_version, last_version});
+    const Result<std::shared_ptr<const ReadView>> view = get_view_at(base_version);
+    RETURN_IF_ERROR(view);
+    return database_.read_changes(**view, {range.begin, range.end, base_version, last_version});
   }
 
   std::optional<Error> get_damage() const override {
@@ -398,6 +403,12 @@ class RocksRowStore final : public RowStore {
     const Version gc_watermark = gc_watermark_;
     if (version >= gc_watermark) return {};
     return make_error(ErrorCode::transaction_too_old, "version {} is below GC watermark {}", version, gc_watermark);
+  }
+
+  Result<std::shared_ptr<const ReadView>> get_view_at(Version version) const {
+    std::shared_ptr<const ReadView> view = get_view();
+    RETURN_IF_ERROR(check_retention(version));
+    return view;
   }
 
   // After `corruption`, `reply` is valid, and ends before the damage.
@@ -919,6 +930,7 @@ class RocksRowStore final : public RowStore {
   DamageDetector& damage_detector_ = database_.get_damage_detector();
   DamageScanner damage_scanner_;
   RowPurger purger_{database_};
+  CopyableTables copyable_tables_{database_, std::bind_front(&RocksRowStore::get_view_at, this)};
   // These three are used only by the background thread.
   std::optional<CachePreloader> preloader_;
   std::optional<Instant> flush_retry_time_;

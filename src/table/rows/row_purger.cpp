@@ -58,6 +58,12 @@ Result<void> RowPurger::add_purge(const KeyRange& range, Version version) {
   return purges_.back().get_status();
 }
 
+void RowPurger::forget_purges(const KeyRange& range) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(purges_,
+                [&](const Purge& purge) { return purge.range.begin < range.end && range.begin < purge.range.end; });
+}
+
 void RowPurger::advance_purges(const FlushedState& state, const RetiredStates& retired_states) {
   const std::lock_guard lock(mutex_);
   Compactor& compactor = database_.get_compactor();

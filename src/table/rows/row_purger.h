@@ -13,10 +13,12 @@ class RowPurger {
  public:
   explicit RowPurger(RowDatabase& database) : database_(database) {}
 
-  // These two are thread-safe. The status is that of RowStore::purge_rows, or nullopt for an unknown purge.
+  // These three are thread-safe. The status is that of RowStore::purge_rows, or nullopt for an unknown purge.
   std::optional<Result<void>> find_status(const KeyRange& range, Version version) const;
   // Returns the status. Requires: the writes through `version` are flushed.
   Result<void> add_purge(const KeyRange& range, Version version);
+  // Makes the purges that overlap `range` unknown.
+  void forget_purges(const KeyRange& range);
 
   // For the thread that flushes. `state` is the newest, and `retired_states` holds all others.
   void advance_purges(const FlushedState& state, const RetiredStates& retired_states);

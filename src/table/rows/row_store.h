@@ -11,6 +11,7 @@
 #include "client.pb.h"
 #include "common/keys.h"
 #include "common/result.h"
+#include "table/rows/copyable_files.h"
 #include "table/rows/staged_files.h"
 
 namespace tillerkv {
@@ -95,6 +96,7 @@ class RowStore {
   virtual Result<void> ingest_files(const Ingestion& ingestion, std::span<const VersionedMutations> entries,
                                     std::string_view metadata) = 0;
   virtual StagedFiles& get_staged_files() = 0;
+  virtual CopyableFiles& get_copyable_files() = 0;
   // Makes all completed writes durable. Writes continue meanwhile. After out_of_space, reads still work, writes
   // succeed while they fit in memory, and the call can be repeated.
   virtual Result<void> flush_writes() = 0;

@@ -39,6 +39,10 @@ class StagedFiles {
   // Creates or replaces a file, atomically and durably. `rows` are packed as by append_row.
   // Returns invalid_argument if describe_staged_rows does.
   virtual Result<void> write_file(std::string_view name, std::string_view rows) = 0;
+  // Appends a result of CopyableFiles::read_file to a new file, which counts as damaged until it has all `file_bytes`.
+  // The last part makes it durable, or fails if any checksum is wrong.
+  virtual Result<void> write_file_part(std::string_view name, std::uint64_t offset, std::string_view content,
+                                       std::uint64_t file_bytes) = 0;
   // Returns `corruption` if the file is missing or damaged.
   virtual Result<std::unique_ptr<StagedFileReader>> open_file(std::string_view name) = 0;
   // In order of name. A file that is too damaged to open has the keys "" and kKeySpaceEnd, and a row_count of 0.
@@ -53,6 +57,8 @@ struct Ingestion {
   std::vector<KeyRange> ranges;  // Ascending, disjoint, not empty, and below kKeySpaceEnd.
   // In key order, and disjoint. Each file lies within one range, or within adjacent ones. There may be none.
   std::vector<std::string> file_names;
+  // Whether the files may hold values that were overwritten long ago. Each purge of the ranges then starts again.
+  bool has_outdated_rows = false;
 };
 
 // Returns invalid_argument unless `name` has 1 to 200 characters of [A-Za-z0-9._-].

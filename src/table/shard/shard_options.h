@@ -23,7 +23,8 @@ struct ShardOptions {
   // Small rows cost CPU time long before they reach the limit in bytes.
   int copy_rows_per_second = 2'000'000;
   int parallel_copy_count = 4;
-  // Rows whose first page is smaller go through the write buffer instead of a file of their own.
+  // Rows whose first page is smaller go through the write buffer instead of a file of their own. No smaller file is
+  // copied whole.
   std::size_t min_copy_file_bytes = std::size_t{512} << 10;
   // The recovery of a refill writes the replayed mutations once they reach this size.
   std::size_t refill_write_bytes = std::size_t{32} << 20;

@@ -14,7 +14,7 @@ Result<void> purge_files(const ShardState& state, const std::string& server_name
                          Version version) {
   const ShardViewPtr view = state.view.get_value();
   if (!view->store || !view->layout.topology) return make_error(ErrorCode::unavailable, "the row store is not open");
-  // From then on, the server has applied `version`, and no copy can write an older row.
+  // From then on, the server has applied `version`, and no copy of rows can write an older one.
   if (view->store->get_gc_watermark() < version) {
     return make_error(ErrorCode::conflict, "--version-retention or an open snapshot keeps the old versions readable");
   }

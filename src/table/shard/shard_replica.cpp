@@ -31,7 +31,7 @@ class ShardReplica::Implementation {
         monitor_(host.create_loop("shard-monitor"), state_, identity_.name),
         staging_(host, state_, identity_),
         source_(
-            host, host.create_loop("shard-source"), state_, identity_,
+            host, host.create_loop("shard-source"), state_, identity_, options,
             {.handle_store_error = std::bind_front(&Implementation::post_error, this),
              .start_scrub = std::bind_front(&Implementation::post_scrub, this),
              .cancel_scrub =

@@ -62,6 +62,9 @@ struct ShardState {
     shard_measurements.set_value(std::make_shared<ShardMeasurements>());
   }
 
+  // Whether a purge has sent a request recently. No whole file is then copied: it may hold the purged values.
+  bool is_purging(Instant now) const { return now < purge_expiry_time.load(); }
+
   // Written by the apply loop. A range enters the view after its rows are written and applied_point is stored.
   alignas(kCacheLineBytes) AtomicPoint applied_point;
   // Incremented after `view` is replaced.

@@ -243,11 +243,11 @@ Result<void> ShardWriter::write_missing_rows(const KeyRange& range, std::vector<
   return write_entries();
 }
 
-Result<void> ShardWriter::ingest_missing_rows(const KeyRange& range, Version version, std::string file_name) {
-  invalidate_refill_replay(range);
-  view_.layout.past.add_range(range, version, version);
+Result<void> ShardWriter::ingest_missing_rows(const Ingestion& ingestion) {
+  CHECK_EQ(ingestion.ranges.size(), 1U);
+  invalidate_refill_replay(ingestion.ranges.front());
+  view_.layout.past.add_range(ingestion.ranges.front(), ingestion.version, ingestion.version);
   has_unwritten_ranges_ = true;
-  const Ingestion ingestion{version, {range}, {std::move(file_name)}};
   return write_entries(&ingestion);
 }
 

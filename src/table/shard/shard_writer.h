@@ -67,8 +67,8 @@ class ShardWriter {
   Version get_min_copy_version(const KeyRange& range) const;
   // Writes to `range`, which stays missing. The versions ascend from get_min_copy_version to at most the applied one.
   Result<void> write_missing_rows(const KeyRange& range, std::vector<VersionedMutations> entries);
-  // The same for the rows of staged file `file_name`, which replace those of `range` at `version`.
-  Result<void> ingest_missing_rows(const KeyRange& range, Version version, std::string file_name);
+  // The same for the rows of staged files, which replace those of the one range of `ingestion`.
+  Result<void> ingest_missing_rows(const Ingestion& ingestion);
   // Writes `mutations` to the missing replay.range at the applied version, and stores `replay` in the position. Any
   // other change of that range removes it from there.
   Result<void> write_replayed_rows(RefillReplay replay, std::string_view mutations);

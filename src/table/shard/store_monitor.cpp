@@ -110,6 +110,9 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
     if (is_load_divided(keys, previous_split_keys[range.begin])) report.set_load_split_key(split_key);
   }
   update_peak_sizes(previous, shards_);
+  std::vector<std::string> boundary_keys;
+  for (const auto& [begin, report] : shards_) boundary_keys.insert(boundary_keys.end(), {begin, report.end()});
+  store.get_copyable_files().set_boundary_keys(std::move(boundary_keys));
 }
 
 }  // namespace tillerkv

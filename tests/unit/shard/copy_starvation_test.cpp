@@ -30,6 +30,7 @@ class FlushBacklogRowStore final : public RowStore {
     return store_->ingest_files(ingestion, entries, metadata);
   }
   StagedFiles& get_staged_files() override { return store_->get_staged_files(); }
+  CopyableFiles& get_copyable_files() override { return store_->get_copyable_files(); }
   Result<void> flush_writes() override { return store_->flush_writes(); }
   std::string get_durable_metadata() const override { return store_->get_durable_metadata(); }
   Result<void> raise_gc_watermark(Version gc_watermark) override { return store_->raise_gc_watermark(gc_watermark); }

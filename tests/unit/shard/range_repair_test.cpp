@@ -675,6 +675,34 @@ TEST_P(FileCopyTest, CopiesRowsOnceWithHistoryAndLeavesNoStagedFile) {
   EXPECT_TRUE(cluster.get_server('d').disk.staged_files.empty());
 }
 
+TEST_P(FileCopyTest, CopiesWholeFilesOnlyFromClusterVersion5) {
+  int file_request_count = 0;
+  cluster.network.set_filter([&](const SimulatedFrame& frame) {
+    file_request_count += frame.get_type() == proto::Message::kCopyRequest &&
+                          frame.decode_message().copy_request().kind() >= proto::CopyRequest::FILE;
+    return FrameAction::deliver;
+  });
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  EXPECT_EQ(file_request_count, 0);
+
+  const Version version = cluster.commit_mutations({{MutationType::clear_range, "k100", "k110"}});
+  cluster.commit_rows(10, "new");
+  int failure_count = 0;
+  cluster.get_server('e').inject_error = [&](RowStoreOperation operation) -> Result<void> {
+    if (operation != RowStoreOperation::write_staged_file || failure_count++ >= GetParam()) return {};
+    return make_error(ErrorCode::out_of_space, "injected");
+  };
+  cluster.cluster_version = kClusterVersion5;
+  cluster.change_shards({{"", "abc", "e"}});
+  ASSERT_TRUE(cluster.wait_until_durable('e'));
+  cluster.network.set_filter(nullptr);
+  EXPECT_GT(file_request_count, 0);
+  EXPECT_EQ(cluster.scan_server('e'), kRowCount - 10);
+  EXPECT_FALSE(cluster.read_direct('e', request_keys({"k000", "k105"}, version)).has_error());
+  EXPECT_TRUE(cluster.get_server('e').disk.staged_files.empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(FailureCounts, FileCopyTest, testing::Values(0, 3));
 
 class BackgroundScrubTest : public RangeRepairTest {

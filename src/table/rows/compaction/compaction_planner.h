@@ -42,6 +42,8 @@ struct CompactionStep {
   int output_level = 0;
   // An output file ends at each of these keys, so that it overlaps a bounded part of the older runs. Sorted.
   std::vector<std::string> boundary_keys;
+  // An output file also ends before each of these keys. Sorted.
+  std::vector<std::string> first_keys;
 };
 
 std::size_t count_runs(const Levels& levels);

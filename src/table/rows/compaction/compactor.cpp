@@ -260,6 +260,7 @@ bool Compactor::start_step(Job& job, const Levels& levels, const CompactionLimit
   const std::uint64_t replaced_bytes = job.compaction.level0_file_count > 0 ? 0 : conditions.replaced_bytes;
   if (step_bytes + sum_step_bytes() + replaced_bytes > conditions.free_bytes) return true;
   if (conditions.claim_space) conditions.claim_space(step_bytes + sum_step_bytes());
+  if (step->output_level == levels.back().level) step->first_keys = conditions.boundary_keys;
   job.step_bytes = step_bytes;
   job.step_status = std::async(std::launch::async, run_compaction_step, std::ref(database_), std::move(*step), levels,
                                limits.file_bytes);

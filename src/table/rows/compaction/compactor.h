@@ -20,6 +20,8 @@ class Compactor {
     std::function<bool()> wait_for_old_reads;
     // Optional. Called before a step starts, with the part of free_bytes that all running steps then need.
     std::function<void(std::uint64_t)> claim_space;
+    // Ascending. No new file of the last level has keys on both sides of one.
+    std::vector<std::string> boundary_keys;
   };
 
   // Sets the options that a database needs for a Compactor.

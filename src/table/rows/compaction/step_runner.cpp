@@ -44,6 +44,7 @@ class OlderRun {
 
 struct StepContext {
   std::span<const std::string> boundary_keys;
+  std::span<const std::string> first_keys;
   std::uint64_t file_bytes = 0;
   TombstoneFilter tombstones;
   // Whether the next output entry is a tombstone that the filter has seen.
@@ -69,6 +70,11 @@ class BoundaryPartitioner final : public rocksdb::SstPartitioner {
     bool should_partition = false;
     for (; !keys.empty() && keys.front() < request.current_user_key->ToStringView(); keys = keys.subspan(1)) {
       should_partition = keys.front() >= request.prev_user_key->ToStringView();
+    }
+    for (auto& first_keys = step_->first_keys;
+         !first_keys.empty() && first_keys.front() <= request.current_user_key->ToStringView();
+         first_keys = first_keys.subspan(1)) {
+      should_partition |= first_keys.front() > request.prev_user_key->ToStringView();
     }
     should_partition |=
         request.current_output_file_size >= step_->file_bytes && *request.prev_user_key != *request.current_user_key;
@@ -103,7 +109,7 @@ rocksdb::Status run_compaction_step(rocksdb::DB& database, const CompactionStep&
     for (OlderRun& run : older_runs) first_key = std::min<std::string_view>(first_key, run.find_row(database, key));
     return std::string(first_key);
   };
-  StepContext context{step.boundary_keys, file_bytes, TombstoneFilter(find_older_row)};
+  StepContext context{step.boundary_keys, step.first_keys, file_bytes, TombstoneFilter(find_older_row)};
   rocksdb::CompactionOptions options;
   options.compression = database.GetOptions().compression;
   options.max_subcompactions = 1;

@@ -51,16 +51,9 @@ Result<StagedFile> read_description(const rocksdb::Options& rows_options, const 
 Result<void> StagedDirectory::write_file(std::string_view name, std::string_view rows) {
   const Result<StagedFile> file = describe_staged_rows(name, rows);
   RETURN_IF_ERROR(file);
-  budget_.measure_space();
-  if (const std::uint64_t credit = budget_.get_credit(); credit < 2 * rows.size()) {
-    return make_error(ErrorCode::out_of_space,
-                      "staged file {} of {} bytes would take over half of the {} bytes that remain for rows", name,
-                      rows.size(), credit);
-  }
+  RETURN_IF_ERROR(check_space(name, rows.size()));
+  RETURN_IF_ERROR(create_directory());
   std::error_code error;
-  fs::create_directory(directory_, error);
-  RETURN_IF_ERROR(convert_file_error(error, directory_));
-  RETURN_IF_ERROR(sync_directory(directory_.parent_path()));
   const fs::path path = allocate_temporary_path();
   Result<void> result = write_staged_file(rows_options_, path, *file, rows);
   if (result) {
@@ -73,6 +66,32 @@ Result<void> StagedDirectory::write_file(std::string_view name, std::string_view
   if (result) return sync_directory(directory_);
   fs::remove(path, error);
   return result;
+}
+
+Result<void> StagedDirectory::write_file_part(std::string_view name, std::uint64_t offset, std::string_view content,
+                                              std::uint64_t file_bytes) {
+  RETURN_IF_ERROR(validate_staged_name(name));
+  RETURN_IF_ERROR(check_space(name, file_bytes - offset));
+  if (offset == 0) RETURN_IF_ERROR(create_directory());
+  std::unique_ptr<rocksdb::WritableFile> file;
+  RETURN_IF_ERROR(convert_status(
+      rocksdb::Env::Default()->ReopenWritableFile(get_path(name), &file, rocksdb::EnvOptions(rows_options_))));
+  std::uint64_t old_bytes = 0;
+  RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->GetFileSize(get_path(name), &old_bytes)));
+  if (old_bytes != offset) {
+    return make_error(ErrorCode::invalid_argument, "staged file {} has {} bytes, expected {}", name, old_bytes, offset);
+  }
+  RETURN_IF_ERROR(convert_status(file->Append(content)));
+  // As bytes_per_sync does, this keeps a commit log on the same disk from waiting for a large sync.
+  if (offset + content.size() < file_bytes) return convert_status(file->RangeSync(offset, content.size()));
+  RETURN_IF_ERROR(convert_status(file->Fsync()));
+  RETURN_IF_ERROR(sync_directory(directory_));
+  rocksdb::SstFileReader reader(rows_options_);
+  RETURN_IF_ERROR(convert_status(reader.Open(get_path(name))));
+  RETURN_IF_ERROR(convert_status(reader.VerifyChecksum()));
+  const std::lock_guard lock(mutex_);
+  known_files_.erase(std::string(name));
+  return {};
 }
 
 Result<std::unique_ptr<StagedFileReader>> StagedDirectory::open_file(std::string_view name) {
@@ -137,6 +156,22 @@ Result<std::shared_ptr<const IngestedRows>> StagedDirectory::link_ingestion(cons
 
 fs::path StagedDirectory::get_path(std::string_view name) const {
   return directory_ / fmt::format("{}{}", name, kExtension);
+}
+
+Result<void> StagedDirectory::check_space(std::string_view name, std::uint64_t bytes) {
+  budget_.measure_space();
+  const std::uint64_t credit = budget_.get_credit();
+  if (credit >= 2 * bytes) return {};
+  return make_error(ErrorCode::out_of_space,
+                    "staged file {} of {} bytes would take over half of the {} bytes that remain for rows", name, bytes,
+                    credit);
+}
+
+Result<void> StagedDirectory::create_directory() const {
+  std::error_code error;
+  fs::create_directory(directory_, error);
+  RETURN_IF_ERROR(convert_file_error(error, directory_));
+  return sync_directory(directory_.parent_path());
 }
 
 fs::path StagedDirectory::allocate_temporary_path() {

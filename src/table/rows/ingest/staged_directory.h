@@ -24,6 +24,8 @@ class StagedDirectory final : public StagedFiles {
         temporary_directory_(std::move(temporary_directory)) {}
 
   Result<void> write_file(std::string_view name, std::string_view rows) override;
+  Result<void> write_file_part(std::string_view name, std::uint64_t offset, std::string_view content,
+                               std::uint64_t file_bytes) override;
   Result<std::unique_ptr<StagedFileReader>> open_file(std::string_view name) override;
   Result<std::vector<StagedFile>> list_files() override;
   Result<void> remove_file(std::string_view name) override;
@@ -35,6 +37,8 @@ class StagedDirectory final : public StagedFiles {
 
  private:
   std::filesystem::path get_path(std::string_view name) const;
+  Result<void> check_space(std::string_view name, std::uint64_t bytes);
+  Result<void> create_directory() const;
   std::filesystem::path allocate_temporary_path();
   Result<StagedFile> describe_file(std::string_view name);
 

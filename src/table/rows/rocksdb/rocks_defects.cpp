@@ -31,6 +31,9 @@ using rocksdb::IOStatus;
 namespace fs = std::filesystem;
 
 thread_local rocksdb::Status first_read_error;
+// If not null, it replaces the options of each table iterator.
+thread_local rocksdb::ReadOptions* table_read_options = nullptr;
+
 thread_local bool is_ingesting = false;
 
 void record_read_status(const rocksdb::Status& status) {
@@ -398,6 +401,15 @@ rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path, std::ve
   return status;
 }
 
+rocksdb::Status list_table_entries(rocksdb::DB& database, rocksdb::ReadOptions& options, const KeyRange& range,
+                                   std::size_t max_count, std::vector<rocksdb::KeyVersion>& entries) {
+  take_read_error();
+  table_read_options = &options;
+  const rocksdb::Status status = rocksdb::GetAllKeyVersions(&database, range.begin, range.end, max_count, &entries);
+  table_read_options = nullptr;
+  return status.ok() ? take_read_error() : status;
+}
+
 rocksdb::Status create_checkpoint(rocksdb::DB& database, const fs::path& path) {
   CheckpointSource source(database);
   rocksdb::Checkpoint* checkpoint = nullptr;
@@ -513,6 +525,7 @@ void* intercept_table_iterator(void* cache, void* read_options, void* file_optio
                                void* smallest_key, void* largest_key, bool allows_unprepared_value,
                                void** tombstone_iterator) {
   if (tombstone_iterator != nullptr) *tombstone_iterator = nullptr;
+  if (table_read_options != nullptr) read_options = table_read_options;
   return create_table_iterator(cache, read_options, file_options, comparator, file, aggregator, prefix_extractor,
                                reader, histogram, caller, arena, skips_filters, level, max_pinned_bytes, smallest_key,
                                largest_key, allows_unprepared_value, tombstone_iterator);

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <rocksdb/db.h>
+#include <rocksdb/utilities/debug.h>
 
 #include <filesystem>
 #include <memory>
 #include <set>
 
+#include "common/keys.h"
 #include "common/result.h"
 
 namespace tillerkv {
@@ -33,6 +35,11 @@ bool is_manifest_uncertain(const std::filesystem::path& directory);
 // Returns the first failure to open a table or to read a block on this thread since the previous call. An iterator can
 // drop such an error and continue without the rest of that sorted run.
 rocksdb::Status take_read_error();
+
+// Returns the first entries of all tables from `range.begin` through `range.end`, point tombstones included.
+// GetAllKeyVersions, which does that, accepts no `options` and ignores errors.
+rocksdb::Status list_table_entries(rocksdb::DB& database, rocksdb::ReadOptions& options, const KeyRange& range,
+                                   std::size_t max_count, std::vector<rocksdb::KeyVersion>& entries);
 
 // Moves the table file at `path` into `database`, durably; `path` may remain as a second link. After an error the
 // database is unchanged, unless is_manifest_uncertain.

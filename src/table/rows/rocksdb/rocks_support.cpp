@@ -8,6 +8,7 @@
 
 #include "common/bytes.h"
 #include "table/rows/compaction/compactor.h"
+#include "table/rows/copy/copy_properties.h"
 #include "table/rows/rocksdb/block_cache.h"
 #include "table/rows/rocksdb/key_parity.h"
 #include "table/rows/rocksdb/rocks_defects.h"
@@ -168,7 +169,8 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.merge_operator = std::make_shared<AddOperator>(/*should_hide_rows=*/false);
-  options.table_properties_collector_factories = {create_key_parity_collector_factory()};
+  options.table_properties_collector_factories = {create_key_parity_collector_factory(),
+                                                  create_copy_properties_collector_factory()};
   options.create_if_missing = true;
   // No memtable is used, but RocksDB pins the index and filter of a level 0 file only up to 1.5 times this size.
   options.write_buffer_size = write_buffer_bytes;

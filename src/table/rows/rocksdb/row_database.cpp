@@ -350,7 +350,8 @@ Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const Re
         {.free_bytes = is_paused ? 0 : free_bytes,
          .replaced_bytes = usage.expiring_bytes,
          .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); },
-         .claim_space = [&](std::uint64_t bytes) { budget_.claim_space(bytes, /*is_loan=*/true); }});
+         .claim_space = [&](std::uint64_t bytes) { budget_.claim_space(bytes, /*is_loan=*/true); },
+         .boundary_keys = boundary_keys_.get_value()});
     if (is_writable()) tail_writer_.update_copies(*database_);
     write_pacer_.set_compactions_behind(compactor_->needs_full_speed());
     if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_compactions_finished();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/guarded.h"
 #include "table/rows/cache/cached_rows.h"
 #include "table/rows/compaction/compactor.h"
 #include "table/rows/history/history_usage.h"
@@ -53,6 +54,9 @@ class RowDatabase {
   Compactor& get_compactor() { return *compactor_; }
 
   rocksdb::DB& get_tables() const { return *database_; }
+  const rocksdb::Options& get_rows_options() const { return rows_options_; }
+  // See CopyableFiles.
+  void set_boundary_keys(std::vector<std::string> keys) { boundary_keys_.set_value(std::move(keys)); }
   RowCache& get_cache() { return cached_rows_.get_cache(); }
   // Appends the optional value of `key` at `version` in all layers of `view` to `values`. `segment` is null, or
   // as the previous call for `view` left it: it often holds the next key too.
@@ -107,6 +111,7 @@ class RowDatabase {
   bool is_read_only_ = false;
   // The result of list_split_keys when the database was opened. No compaction adds to it.
   std::set<std::string, std::less<>> split_keys_;
+  Guarded<std::vector<std::string>> boundary_keys_;
   TailWriter tail_writer_;
   CachedRows cached_rows_;
   // The last flush that the cache includes. It may have failed.

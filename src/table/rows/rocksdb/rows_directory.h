@@ -25,7 +25,8 @@
 //   damaged/RECORDS-<index>                     Consecutive log records through that index, each as a string. Synced at
 //                                               8 MiB or after 30 s
 //   suspended/                                  An unfinished rebuild that has no source
-//   staged/<name>.staged                        Row entries, and a range tombstone from the first key to the last
+//   staged/<name>.staged                        Row entries, and a range tombstone from the first key to the last;
+//                                               or a table of another server, which copy/copy_properties.h describes
 //   cached-ranges                               The XXH3-64 of the rest; then alternating begin and end keys, each as
 //                                               the varint length of the prefix that it shares with the previous key,
 //                                               and a string. Not synced, and ignored if damaged

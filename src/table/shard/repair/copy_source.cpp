@@ -66,9 +66,11 @@ Result<void> validate_copy_request(const proto::CopyRequest& request) {
                     static_cast<int>(request.kind()));
 }
 
-CopySource::CopySource(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, Handlers handlers)
+CopySource::CopySource(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
+                       const ShardOptions& options, Handlers handlers)
     : loop_(loop),
       state_(state),
+      min_file_bytes_(options.min_copy_file_bytes),
       handlers_(std::move(handlers)),
       server_(host, loop, Service::repair, identity, kIdleTimeout, Role::admin,
               {.handle_message = std::bind_front(&CopySource::handle_message, this),
@@ -197,6 +199,19 @@ Result<void> CopySource::read_range(RowStore& store, const proto::CopyRequest& r
     reply.set_end(std::move(changes->end));
     reply.set_version(changes->last_version);
     reply.set_changes(std::move(changes->entries));
+  } else if (request.kind() == proto::CopyRequest::FILE) {
+    if (state_.is_purging(loop_.get_time())) return {};
+    Result<CopyableFile> file = store.get_copyable_files().find_file(range, min_file_bytes_);
+    RETURN_IF_ERROR(file);
+    reply.set_end(std::move(file->end));
+    reply.set_file_name(std::move(file->name));
+    reply.set_file_size(file->bytes);
+  } else if (request.kind() == proto::CopyRequest::FILE_CONTENT) {
+    Result<std::string> content = store.get_copyable_files().read_file(request.file_name(), request.file_offset());
+    RETURN_IF_ERROR(content);
+    reply.set_file_content(std::move(*content));
+  } else if (request.kind() == proto::CopyRequest::FILE_PATCH) {
+    return read_file_patch(store, request.file_name(), range, request.version(), reply);
   } else if (request.kind() == proto::CopyRequest::ROWS) {
     Result<RowPage> page = read_page(store, range, request.version(), request.row_limit());
     RETURN_IF_ERROR(page);

@@ -22,7 +22,8 @@ class CopySource {
     std::function<void(ChannelId, const proto::PurgeRequest&)> advance_purge;
   };
 
-  CopySource(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, Handlers handlers);
+  CopySource(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, const ShardOptions& options,
+             Handlers handlers);
 
   // Thread-safe.
   void send_scrub_report(ChannelId id, const proto::ScrubReport& report);
@@ -52,6 +53,7 @@ class CopySource {
 
   EventLoop& loop_;
   ShardState& state_;
+  const std::uint64_t min_file_bytes_;
   Handlers handlers_;
   ChannelServer server_;
   std::list<WaitingRequest> requests_;

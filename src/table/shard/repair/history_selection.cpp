@@ -23,7 +23,7 @@ CopiedHistory decide_history(const ReplicaCounts& counts) {
 }  // namespace
 
 void select_copied_history(PeerClient& peers, const proto::Topology& topology, std::string_view key,
-                           std::string_view server_name, std::function<void(CopiedHistory)> callback) {
+                           std::string_view server_name, const std::function<void(CopiedHistory)>& callback) {
   const int index = find_shard_index(topology, key);
   const proto::Shard& shard = topology.shards(index);
   proto::CopyRequest request;

@@ -15,6 +15,6 @@ enum class CopiedHistory {
 // Asks the replicas of the shard of `key`, other than `server_name`, what they hold. Calls `callback` once, within a
 // few seconds and possibly from inside this call.
 void select_copied_history(PeerClient& peers, const proto::Topology& topology, std::string_view key,
-                           std::string_view server_name, std::function<void(CopiedHistory)> callback);
+                           std::string_view server_name, const std::function<void(CopiedHistory)>& callback);
 
 }  // namespace tillerkv

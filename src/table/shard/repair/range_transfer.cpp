@@ -26,7 +26,9 @@ RangeTransfer::RangeTransfer(Context context, KeyRange range, std::string merge_
 
 void RangeTransfer::start_step() {
   CHECK(std::exchange(state_, State::busy) == State::ready);
-  if (phase_ == Phase::rows) return send_request(create_request(Request::ROWS), &RangeTransfer::handle_rows);
+  if (phase_ == Phase::rows) return request_rows();
+  if (phase_ == Phase::file) return send_file_request(Request::FILE_CONTENT, &RangeTransfer::handle_file_content);
+  if (phase_ == Phase::patch) return send_file_request(Request::FILE_PATCH, &RangeTransfer::handle_file_patch);
   if (phase_ == Phase::changes) return request_changes();
   context_.worker.post_work([range = range_](RowStore& store) { return read_page(store, range, kLocalReadVersion); },
                             bind_weakly(this, &RangeTransfer::handle_local_page));
@@ -109,11 +111,17 @@ void RangeTransfer::handle_version(std::size_t source_index, Result<proto::CopyR
   range_.end = offer_->end();
   base_version_ = next_key_version_ =
       context_.state.retention.hold_version(offer_->version(), context_.loop.get_time());
-  phase_ = Phase::rows;
-  if (!local_page_) return send_request(create_request(Request::ROWS), &RangeTransfer::handle_rows);
+  phase_ = !local_page_ && can_copy_file() ? Phase::file : Phase::rows;
+  if (phase_ == Phase::file) return send_file_request(Request::FILE, &RangeTransfer::handle_file_offer);
+  if (!local_page_) return request_rows();
   Request request = create_request(Request::DIGESTS);
   request.add_buckets(0);
   send_request(std::move(request), &RangeTransfer::handle_digests);
+}
+
+void RangeTransfer::request_rows() {
+  phase_ = Phase::rows;
+  send_request(create_request(Request::ROWS), &RangeTransfer::handle_rows);
 }
 
 Result<void> RangeTransfer::handle_rows(proto::CopyReply& reply) {
@@ -138,7 +146,7 @@ Result<void> RangeTransfer::handle_rows(proto::CopyReply& reply) {
     request_changes();
     return {};
   }
-  const std::string name = fmt::format("{}{:016x}", kCopyFilePrefix, context_.loop.draw_random());
+  const std::string name = draw_staged_name();
   const auto rows = std::make_shared<const std::string>(std::exchange(file_rows_, {}));
   context_.worker.post_work([name, rows](RowStore& store) { return store.get_staged_files().write_file(name, *rows); },
                             bind_weakly(this, &RangeTransfer::handle_file, name, rows));
@@ -159,14 +167,27 @@ void RangeTransfer::handle_file(const std::string& name, const std::shared_ptr<c
     result = write_rows(range_, *rows);
   } else if (result) {
     count_probe("copy_file_ingested");
-    result = context_.writer.ingest_missing_rows(range_, base_version_, name);
-    // Only the new file was read, so the store is not known to be damaged.
-    if (!result && result.error().code == ErrorCode::corruption) result.error().code = ErrorCode::io_error;
-    result = check_write(result);
+    result = ingest_staged_file(name);
   }
+  remove_staged_file(name);
+  result ? request_changes() : fail_transfer(result.error());
+}
+
+std::string RangeTransfer::draw_staged_name() const {
+  return fmt::format("{}{:016x}", kCopyFilePrefix, context_.loop.draw_random());
+}
+
+Result<void> RangeTransfer::ingest_staged_file(const std::string& name) {
+  Result<void> result = context_.writer.ingest_missing_rows(
+      {base_version_, {range_}, {name}, /*has_outdated_rows=*/phase_ == Phase::file});
+  // Only the new file was read, so the store is not known to be damaged.
+  if (!result && result.error().code == ErrorCode::corruption) result.error().code = ErrorCode::io_error;
+  return check_write(result);
+}
+
+void RangeTransfer::remove_staged_file(const std::string& name) {
   context_.worker.post_work([name](RowStore& store) { return store.get_staged_files().remove_file(name); },
                             [](const Result<void>& /*result*/) {});
-  result ? request_changes() : fail_transfer(result.error());
 }
 
 Result<void> RangeTransfer::handle_digests(proto::CopyReply& reply) {
@@ -275,7 +296,10 @@ void RangeTransfer::send_request(Request request, ReplyHandler handler) {
   context_.state.retention.hold_version(base_version_, context_.loop.get_time());
   request_ = std::move(request);
   request_.set_held_version(base_version_);
-  context_.peers.send_to_any(sources_, request_, bind_weakly(this, &RangeTransfer::dispatch_reply, handler));
+  // Only the selected source has the file.
+  const bool needs_file = phase_ == Phase::file || phase_ == Phase::patch;
+  context_.peers.send_to_any(needs_file ? std::vector{sources_.front()} : sources_, request_,
+                             bind_weakly(this, &RangeTransfer::dispatch_reply, handler));
 }
 
 void RangeTransfer::dispatch_reply(ReplyHandler handler, Result<proto::CopyReply>& reply) {
@@ -283,7 +307,7 @@ void RangeTransfer::dispatch_reply(ReplyHandler handler, Result<proto::CopyReply
   if (reply && !reply->is_confirmed()) context_.writer.require_scrub();
   Result<void> result = reply ? check_base_version() : std::unexpected(reply.error());
   if (result) result = (this->*handler)(*reply);
-  if (!result) fail_transfer(result.error());
+  if (!result) phase_ == Phase::file ? abandon_file(result.error()) : fail_transfer(result.error());
 }
 
 void RangeTransfer::truncate_local_page(const std::string& end) {
@@ -325,6 +349,7 @@ void RangeTransfer::end_step(State state) {
 void RangeTransfer::fail_transfer(const Error& error) {
   count_probe("copy_abandoned");
   failure_ = error;
+  if (phase_ == Phase::file && !file_.staged_name.empty()) remove_staged_file(file_.staged_name);
   end_step(State::failed);
 }
 

@@ -12,7 +12,8 @@ inline constexpr std::string_view kCopyFilePrefix = "copy-";
 
 // Makes a prefix of one missing range available. It obtains the rows at a base version, then the changes through the
 // applied version, and adds the log records that were applied meanwhile. Where the store holds outdated rows, it
-// compares digests and obtains only the rows that differ. Runs on the apply loop.
+// compares digests and obtains only the rows that differ. Elsewhere it prefers a whole file of the source. Runs on the
+// apply loop.
 class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
  public:
   struct Context {
@@ -45,8 +46,15 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   void keep_records(std::span<const LogRecordPtr> records);
 
  private:
-  enum class Phase { start, rows, changes };
+  enum class Phase { start, rows, file, patch, changes };
   using ReplyHandler = Result<void> (RangeTransfer::*)(proto::CopyReply&);
+
+  struct FileCopy {
+    std::string source_name;
+    std::string staged_name;
+    std::uint64_t bytes = 0;
+    std::uint64_t received_bytes = 0;
+  };
 
   void handle_local_page(Result<RowPage>& page);
   void handle_history_selection(CopiedHistory history);
@@ -54,14 +62,27 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   void handle_lag_check(std::size_t source_index, Result<proto::CopyReply>& reply);
   void request_version(std::size_t source_index);
   void handle_version(std::size_t source_index, Result<proto::CopyReply>& reply);
+  void request_rows();
   Result<void> handle_rows(proto::CopyReply& reply);
   Result<void> write_rows(const KeyRange& range, std::string_view rows);
   void handle_file(const std::string& name, const std::shared_ptr<const std::string>& rows, Result<void>& file_result);
+  std::string draw_staged_name() const;
+  Result<void> ingest_staged_file(const std::string& name);
+  void remove_staged_file(const std::string& name);
   Result<void> handle_digests(proto::CopyReply& reply);
   Result<void> handle_difference(proto::CopyReply& reply);
   Result<void> write_difference(const std::string& difference);
   void request_changes();
   Result<void> handle_changes(proto::CopyReply& reply);
+
+  // In range_transfer_file.cpp.
+  bool can_copy_file() const;
+  void send_file_request(proto::CopyRequest::Kind kind, ReplyHandler handler);
+  Result<void> handle_file_offer(proto::CopyReply& reply);
+  Result<void> handle_file_content(proto::CopyReply& reply);
+  void handle_written_part(Result<void>& write_result);
+  void abandon_file(const Error& error);
+  Result<void> handle_file_patch(proto::CopyReply& reply);
 
   proto::CopyRequest create_request(proto::CopyRequest::Kind kind) const;
   void send_request(proto::CopyRequest request, ReplyHandler handler);
@@ -95,6 +116,7 @@ class RangeTransfer : public std::enable_shared_from_this<RangeTransfer> {
   Version next_key_version_ = 0;  // The writes to next_key_ through this version are stored.
   std::uint64_t row_bytes_ = 0;   // Of Phase::rows.
   std::string file_rows_;         // Received, and not yet written.
+  FileCopy file_;
   std::size_t step_bytes_ = 0;
   std::uint32_t step_row_count_ = 0;
   std::vector<LogRecordPtr> later_records_;  // Applied since the first CHANGES request for next_key_.

@@ -16,6 +16,26 @@ bool is_valid_change(const Mutation& mutation, const KeyRange& range) {
   return mutation.type == MutationType::set || mutation.type == MutationType::clear;
 }
 
+// Appends mutations that replace a non-empty prefix of `range` with its rows at `version`. Returns the end of that.
+Result<std::string> append_replacement(RowStore& store, const KeyRange& range, Version version,
+                                       std::string& mutations) {
+  if (range.end == get_successor_key(range.begin)) {
+    proto::ReadRequest request;
+    append_string(*request.mutable_keys(), range.begin);
+    proto::ReadReply reply;
+    RETURN_IF_ERROR(store.read_bulk_rows(request, version, reply));
+    ByteReader values(reply.values());
+    const std::optional<std::string_view> value = read_optional_value(values);
+    append_mutation(mutations, {value ? MutationType::set : MutationType::clear, range.begin, value.value_or("")});
+    return range.end;
+  }
+  const Result<RowPage> page = read_page(store, range, version);
+  RETURN_IF_ERROR(page);
+  append_mutation(mutations, {MutationType::clear_range, range.begin, page->range.end});
+  append_row_mutations(mutations, page->rows);
+  return page->range.end;
+}
+
 }  // namespace
 
 void RowPage::truncate_range(std::string_view end) {
@@ -69,6 +89,25 @@ void append_row_mutations(std::string& mutations, std::string_view rows) {
   for (ByteReader reader(rows); !reader.is_at_end();) {
     append_mutation(mutations, {MutationType::set, reader.read_string(), reader.read_string()});
   }
+}
+
+Result<void> read_file_patch(RowStore& store, const std::string& file_name, const KeyRange& range, Version version,
+                             proto::CopyReply& reply) {
+  const Result<FileDifferences> differences = store.get_copyable_files().list_differences(file_name, range, version);
+  RETURN_IF_ERROR(differences);
+  reply.set_end(differences->end);
+  std::string mutations;
+  for (const KeyRange& difference : differences->ranges) {
+    const Result<std::string> end = append_replacement(store, difference, version, mutations);
+    RETURN_IF_ERROR(end);
+    if (*end == difference.end && mutations.size() < kReadReplyBytes) continue;
+    reply.set_end(*end);
+    break;
+  }
+  if (mutations.empty()) return {};
+  append_varint(*reply.mutable_file_patch(), version);
+  append_string(*reply.mutable_file_patch(), mutations);
+  return {};
 }
 
 Result<std::vector<VersionedMutations>> parse_changes(std::string_view entries, const KeyRange& range,

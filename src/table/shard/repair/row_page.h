@@ -28,6 +28,9 @@ Result<RowPage> read_page(RowStore& store, const KeyRange& range, Version versio
 Result<std::uint32_t> validate_rows(std::string_view rows, const KeyRange& range);
 // Appends a `set` for each of the packed `rows`.
 void append_row_mutations(std::string& mutations, std::string_view rows);
+// Sets the end and the file_patch of `reply`, for a prefix of `range`; see CopyRequest::FILE_PATCH.
+Result<void> read_file_patch(RowStore& store, const std::string& file_name, const KeyRange& range, Version version,
+                             proto::CopyReply& reply);
 // Parses RowChanges::entries, to which the result refers. Returns protocol_error unless they write only to `range`, at
 // ascending versions after `base_version` and through `last_version`.
 Result<std::vector<VersionedMutations>> parse_changes(std::string_view entries, const KeyRange& range,
