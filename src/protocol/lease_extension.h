@@ -9,6 +9,11 @@ namespace tillerkv {
 // Slow links extend the lease and the phases of an election up to this, so that an election still ends within 10 s.
 inline constexpr Duration kMaxExtendedLeaseDuration = 2400ms;
 
+// The least lease duration, and timeout of a reply, on links with this round trip.
+inline Duration compute_lease_for_round_trip(Duration round_trip) {
+  return std::min(2 * round_trip, kMaxExtendedLeaseDuration);
+}
+
 // How much longer than its duration a log replica lets a lease last. If holders repeatedly turn out to be alive after
 // their leases have lapsed, the cause is common to all nodes, and each election only adds to the outage.
 // See journal/bugs/election-storm-on-congested-links.md.

@@ -78,10 +78,12 @@ bool reaches_more_peers(const proto::PeerReport& left, const proto::PeerReport& 
 Comparison compare_reach(const LeaderHealth& leader, const proto::PeerReport* node) {
   if (node && reaches_more_peers(*node, leader.report)) return make_advantage(kMeasured);
   if (node && reaches_more_peers(leader.report, *node)) return kWorse;
-  if (!node && leader.unanswered_count >= leader.reached_count) return make_advantage(kUrgent);
+  // A node's first report follows the leader's announcement by a round trip.
+  const Duration urgent = std::min<Duration>(kUrgent + 2us * leader.report.store_latency_us(), kPresumed);
+  if (!node && leader.unanswered_count >= leader.reached_count) return make_advantage(urgent);
   // The silent nodes may reach each other. A leader that serves wins a tie, so that two halves do not take turns.
   if (node || leader.silent_addresses.size() < leader.reached_count + leader.has_requests) return std::nullopt;
-  return make_advantage(leader.has_requests ? kPresumed : kUrgent);
+  return make_advantage(leader.has_requests ? kPresumed : urgent);
 }
 
 // Both ends of a round trip wake a thread.

@@ -1,6 +1,4 @@
 // Links to the log members that are slower than the lease, for every node.
-#include <gtest/gtest-spi.h>
-
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -40,10 +38,15 @@ class CongestedLogTest : public Scenario {
   // Returns the number of epochs in the 40 s after a kill of the leader, during which every link has `latency`.
   std::uint64_t count_epochs_after_kill(DelayDistribution latency) {
     expect_commit();
+    const Database database = connect_client(get_follower());
+    require_value(wait_for(set_value(database, "row", "value")));
     const std::uint64_t first_epoch = get_monitor().get_leader_epoch();
     std::swap(get_network().get_options().latency, latency);
     get_cluster().kill_process(get_leader());
-    run_for(40s);
+    run_for(20s);
+    Future<Version> commit = set_value(database, "row", "value");
+    run_for(20s);
+    EXPECT_TRUE(commit.await_ready() && commit.await_resume().has_value());
     std::swap(get_network().get_options().latency, latency);
     return get_monitor().get_leader_epoch() - first_epoch;
   }
@@ -83,10 +86,8 @@ TEST_F(CongestedLogTest, ElectionsEndWhenRoundTripExceedsSuspicionTimeout) {
   EXPECT_LT(count_epochs_after_kill({.minimum = 150ms, .maximum = 200ms}), 14U);
 }
 
-// Expected to fail: living leaders are still replaced several times.
-TEST_F(CongestedLogTest, ExpectedFailureLeaderKeepsLeaseAtRoundTripOfOneSecond) {
-  const std::uint64_t epoch_count = count_epochs_after_kill({.minimum = 400ms, .maximum = 600ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(epoch_count, 3U), "epoch_count");
+TEST_F(CongestedLogTest, LeaderKeepsLeaseAtRoundTripOfOneSecond) {
+  EXPECT_LT(count_epochs_after_kill({.minimum = 400ms, .maximum = 600ms}), 3U);
 }
 
 TEST_F(CongestedLogTest, LeaderThatKeepsPausingIsReplacedDespiteExtension) {

@@ -5,6 +5,7 @@
 #include "common/test_hooks.h"
 #include "protocol/cluster_version.h"
 #include "protocol/fork_detection.h"
+#include "protocol/lease_extension.h"
 #include "protocol/log_quorum.h"
 #include "protocol/log_record.h"
 #include "table/client/lease/recovery_check.h"
@@ -133,6 +134,7 @@ void Election::start_grants(std::uint64_t epoch_gap) {
   }
   disk_timeout_ = kMinDiskTimeout * (1 << failure_count.value_or(0));
   phase_ = Request::GRANT;
+  phase_start_time_ = loop_.get_time();
   deadline_ = loop_.get_time() + disk_timeout_;
   for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
   epoch_ += epoch_gap;
@@ -236,6 +238,10 @@ void Election::handle_status(const std::string& name, proto::LogStatus& status) 
     pre_votes_[name] = std::move(status);
     handle_pre_vote(name);
   } else if (phase == Request::GRANT && phase_ == Request::GRANT) {
+    if (grants_.empty()) {
+      grant_duration_ = loop_.get_time() - phase_start_time_;
+      reply_timeout_ = std::max(reply_timeout_, compute_lease_for_round_trip(grant_duration_));
+    }
     grants_[name] = std::move(status);
     handle_grant(name);
   } else if (phase == Request::RECHECK && phase_ == Request::RECHECK) {
@@ -314,8 +320,8 @@ void Election::handle_grant(const std::string& name) {
   // A voter that restarts from an old disk loses its grant. If it still holds the grant after all grants were
   // made, then the whole quorum was fenced at one instant.
   phase_ = Request::RECHECK;
-  recheck_time_ = loop_.get_time();
-  deadline_ = recheck_time_ + reply_timeout_;
+  phase_start_time_ = loop_.get_time();
+  deadline_ = phase_start_time_ + reply_timeout_;
   for (const auto& [voter, status] : result_->voters) {
     unchecked_names_.push_back(voter);
     send_request(voter, Request::RECHECK);
@@ -328,7 +334,7 @@ void Election::handle_recheck(const std::string& name, const proto::LogStatus& s
     return finish_election(make_error(ErrorCode::no_leader, "{} no longer holds epoch {}", name, epoch_));
   }
   std::erase(unchecked_names_, name);
-  result_->round_trip = loop_.get_time() - recheck_time_;
+  result_->round_trip = loop_.get_time() - phase_start_time_;
   if (unchecked_names_.empty()) finish_election(std::move(result_));
 }
 
@@ -349,7 +355,8 @@ void Election::handle_link_reset(const std::string& name) {
 }
 
 void Election::shorten_deadline() {
-  const Duration timeout = reply_timeout_ / kContestedTimeoutDivisor;
+  const Duration timeout =
+      std::max(reply_timeout_ / kContestedTimeoutDivisor, std::min(grant_duration_, reply_timeout_) / 2);
   if (deadline_ <= loop_.get_time() + timeout) return;
   deadline_ = loop_.get_time() + timeout;
   timer_->start(timeout);
@@ -389,8 +396,12 @@ void Election::handle_tick() {
     return handle_done(std::move(result_));
   }
   timer_->start(std::min(lease_duration_ / kRenewalsPerLease, deadline_ - loop_.get_time()));
-  if (phase_ != Request::GRANT) return;
+  if (phase_ == Request::PRE_VOTE) return;
   // A repeated request renews the grant.
+  if (phase_ == Request::RECHECK) {
+    for (const auto& [voter, status] : result_->voters) send_request(voter, Request::RECHECK);
+    return;
+  }
   request_grants();
   for (const auto& [address, replica] : discovery_.get_replicas()) {
     if (discovery_.is_log_member(replica) && needs_pre_vote(replica.name))

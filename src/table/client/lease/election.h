@@ -89,7 +89,8 @@ class Election {
   bool has_uncounted_pre_vote_ = false;
   bool is_finished_ = false;
   bool has_timed_out_ = false;
-  Instant recheck_time_;
+  Instant phase_start_time_;
+  Duration grant_duration_{};  // Until the first reply to a GRANT.
   Duration disk_timeout_{};
   Instant deadline_;
   std::unique_ptr<Timer> timer_;

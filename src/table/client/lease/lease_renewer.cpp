@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "protocol/cluster_version.h"
+#include "protocol/lease_extension.h"
 
 namespace tillerkv {
 namespace {
@@ -16,7 +17,8 @@ constexpr Duration kIdleDelay = 10s;
 Duration LeaseRenewer::get_tick_interval() const { return options_.lease_duration / kHeartbeatsPerLease; }
 
 Duration LeaseRenewer::get_reply_timeout() const {
-  return std::max(options_.lease_duration + discovery_.get_lease_extension(), 2 * election_round_trip_);
+  return std::max(options_.lease_duration + discovery_.get_lease_extension(),
+                  2 * std::max(election_round_trip_, round_trip_));
 }
 
 Duration LeaseRenewer::get_max_silence() const { return kMaxTimeoutsWithoutQuorum * get_reply_timeout(); }
@@ -42,6 +44,9 @@ void LeaseRenewer::start_periodic_round() {
   start_round();
   if (log_.get_last().cluster_version >= kClusterVersion5) send_separate_renewals();
   if (answered_round_ < timed_round_) return;
+  // The round was answered before this tick.
+  if (timed_round_ != 0) round_trip_ = static_cast<int>(tick_count_ - 1 - timed_round_tick_) * get_tick_interval();
+  timed_round_tick_ = tick_count_;
   timed_round_ = started_round_;
   renewal_time_ = std::exchange(timed_round_start_, loop_.get_time());
 }
@@ -90,7 +95,7 @@ void LeaseRenewer::send_heartbeat(const std::string& name, const ReplicaProgress
   proto::AppendRequest& request = start_request(progress, message);
   *request.mutable_holder() = holder_;
   request.set_round(started_round_);
-  request.set_lease_ms(to_milliseconds(options_.lease_duration));
+  request.set_lease_ms(to_milliseconds(std::max(options_.lease_duration, compute_lease_for_round_trip(round_trip_))));
   request.set_is_idle(loop_.get_time() - use_time_ > kIdleDelay);
   request.set_scheduling_delay_us(scheduling_delay_ / 1us);
   request.set_trim_index(log_.get_trim_index());

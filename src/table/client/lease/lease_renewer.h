@@ -84,6 +84,8 @@ class LeaseRenewer {
   std::uint64_t tick_count_ = 0;
   std::uint64_t contact_tick_ = 0;  // Since this tick, a quorum has replied.
   std::uint64_t timed_round_ = 0;
+  std::uint64_t timed_round_tick_ = 0;
+  Duration round_trip_ = election_round_trip_;  // Of the last timed round, in whole ticks.
   Instant timed_round_start_ = loop_.get_time();
   Instant renewal_time_ = loop_.get_time();  // The start of a recent round that a quorum has answered.
 };
