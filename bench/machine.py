@@ -1,4 +1,4 @@
-"""One machine of a benchmark on separate machines: its server, its share of the load, and its faults."""
+"""One server of a benchmark on separate machines, with its share of the load and its faults."""
 
 import argparse
 import contextlib
@@ -31,15 +31,25 @@ def parse_addresses(text: str) -> list[str]:
     return [parse_address(host) for host in re.split(r"[,\s]+", text.strip())]
 
 
+def get_host_name(address: str) -> str:
+    return address.rpartition(":")[0]
+
+
+def compute_machine_index(address: str, addresses: list[str]) -> int:
+    """Servers with one host name share a machine, unless all of them do, as in a rehearsal."""
+    host_names = list(dict.fromkeys(map(get_host_name, addresses)))
+    return host_names.index(get_host_name(address)) if len(host_names) > 1 else addresses.index(address)
+
+
 def add_machine_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--output-directory", type=Path, required=True, help="for results and the server's log")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--directory", type=Path, default=Path("data"), help="for the server's data")
     parser.add_argument("--cluster-id", help="the output of one `tillerkv create-cluster-id NAME`")
-    parser.add_argument("--host", type=parse_address, help="this machine, as it is named in --tables or --nodes")
     parser.add_argument("--tables", type=parse_addresses, help="HOST[:PORT],...; the first three hold the log")
     parser.add_argument("--nodes", type=parse_addresses, help="HOST[:PORT],...; each runs a node and its actors")
-    parser.add_argument("--zones", type=int, default=0, help="assigns the tables, and the nodes, to zones in turn")
+    parser.add_argument("--zones", type=int, default=0, help="assigns the machines of each role to zones in turn")
+    parser.add_argument("--log-only-count", type=int, default=0, help="how many of the first tables hold no rows")
     for name in ("node", "table", "bench"):
         parser.add_argument(f"--{name}-options", default="", help=f"further options of `tillerkv {name}`")
 
@@ -52,7 +62,10 @@ class Machine:
         options.output_directory.mkdir(parents=True, exist_ok=True)
         self.options = options
         self.is_node = options.host in options.nodes
-        self.index: int = (options.nodes if self.is_node else options.tables).index(options.host)
+        addresses: list[str] = options.nodes if self.is_node else options.tables
+        self.index = addresses.index(options.host)
+        self.machine_index = compute_machine_index(options.host, addresses)
+        self.bench: subprocess.Popen[str] | None = None
         self.port = int(options.host.rpartition(":")[2])
         self.state_path: Path = options.directory / "server.json"
         state = json.loads(self.state_path.read_text()) if self.state_path.exists() else {"pid": -2, "argv": []}
@@ -76,9 +89,10 @@ class Machine:
         argv += ["--listen", f"0.0.0.0:{self.port}", "--advertise", options.host]
         argv += ["--metrics-listen", str(self.server.metrics_address)]
         if options.zones:
-            argv += ["--zone", f"zone-{self.index % options.zones}"]
+            argv += ["--zone", f"zone-{self.machine_index % options.zones}"]
         if not self.is_node:
             argv += ["--name", f"table-{self.index}", "--data-dir", str(options.directory / "data")]
+            argv += ["--log-only"] * (self.index < options.log_only_count)
         self.server.argv = argv + shlex.split(options.node_options if self.is_node else options.table_options)
         self.start_if_stopped()
         if options.host == options.tables[0]:
@@ -98,7 +112,12 @@ class Machine:
         command += [*arguments, *shlex.split(options.bench_options)]
         with (options.output_directory / "bench.log").open("a") as log:
             words = [str(word) for word in command] if self.is_node else ["echo", "{}"]
-            return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, text=True)
+            self.bench = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
+            return self.bench
+
+    def stop_bench(self) -> None:
+        if self.bench:
+            self.bench.kill()
 
     def read_result(self, bench: subprocess.Popen[str], meter: UsageMeter) -> Json:
         lines = bench.communicate()[0].splitlines()
@@ -111,12 +130,13 @@ class Machine:
             return self.read_result(bench, UsageMeter(self.server))
 
     def is_fault_target(self, name: str, index: int) -> bool:
+        """`index` counts the earlier faults with this name."""
         if name == "table_lost":
             return bool(self.options.host == self.options.tables[-1 - index])
         if name.startswith("table"):
             return bool(self.options.host == self.options.tables[index % len(self.options.tables)])
         if name.startswith("zone"):
-            return bool((self.index - index) % self.options.zones == 0)
+            return bool((self.machine_index - index) % self.options.zones == 0)
         with contextlib.suppress(OSError):
             metrics = read_metrics(self.server) if self.is_node else {}
             return any(metrics.get(f'role{{role="{role}"}}') == 1 for role in ("leader", "standby") if role in name)
@@ -146,36 +166,53 @@ class Machine:
 
     def run_load(
         self,
-        start_time: float,
+        run_name: str,
+        wait_for_start_time: Callable[[], float],
         names: list[str],
         interval: float,
         *arguments: object,
-        fault_seconds: float = FAULT_SECONDS,
+        get_fault_seconds: Callable[[str], float] = lambda name: FAULT_SECONDS,
     ) -> Json:
-        """Runs the traffic from the Unix time `start_time`, with one fault of `names` every `interval` seconds."""
-        times = [start_time + WARM_UP_SECONDS + index * interval for index in range(len(names))]
+        """Runs the traffic, with one fault of `names` every `interval` seconds.
+
+        `wait_for_start_time` is called once this part is ready, and returns a Unix time.
+        """
         times_path = self.options.directory / "fault-times"
-        times_path.write_text("".join(f"{fault_time - CLOCK_MARGIN_SECONDS}\n" for fault_time in times))
-        arguments += ("--start-time", start_time, "--duration", WARM_UP_SECONDS + len(names) * interval)
+        arguments += ("--await-start", run_name, "--duration", WARM_UP_SECONDS + len(names) * interval)
         arguments += ("--fault-times", times_path, "--recovery-limit-ms", 50)
         arguments += ("--fault-margin-ms", 1000 * CLOCK_MARGIN_SECONDS)
-        is_engine = self.is_node and ENGINE_OPTIONS & {*arguments, *shlex.split(self.options.bench_options)}
+        is_engine = self.is_node and not ENGINE_OPTIONS.isdisjoint(
+            (*arguments, *shlex.split(self.options.bench_options))
+        )
         injected_indexes = []
         with self.start_bench(*arguments) as bench:
+            assert bench.stdin and bench.stdout
+            if self.is_node and bench.stdout.readline() != "ready\n":
+                return self.read_result(bench, UsageMeter(self.server))
+            start_time = wait_for_start_time()
+            times = [start_time + WARM_UP_SECONDS + index * interval for index in range(len(names))]
+            times_path.write_text("".join(f"{fault_time - CLOCK_MARGIN_SECONDS}\n" for fault_time in times))
+            if self.is_node:
+                print(start_time, file=bench.stdin, flush=True)
             sleep_until(start_time)
             meter = UsageMeter(self.server)
             for index, (name, fault_time) in enumerate(zip(names, times)):
+                if self.is_node and bench.poll() is not None:
+                    break
                 sleep_until(fault_time - ROLE_QUERY_SECONDS)
-                if not (self.server.is_running() and self.is_fault_target(name, index)):
+                if not (self.server.is_running() and self.is_fault_target(name, names[:index].count(name))):
                     continue
                 sleep_until(fault_time)
                 injected_indexes.append(index)
+                # A killed engine would take its count of acknowledged commits with it, which the verification needs.
                 if is_engine:
                     bench.send_signal(signal.SIGSTOP)
                 try:
-                    FAULTS[name](self, fault_seconds)
+                    FAULTS[name](self, get_fault_seconds(name))
                 finally:
                     bench.send_signal(signal.SIGCONT)
+            if not self.is_node:
+                sleep_until(times[-1] + interval)
             return self.read_result(bench, meter) | {"names": names, "injected_indexes": injected_indexes}
 
 

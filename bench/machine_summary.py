@@ -89,6 +89,14 @@ def summarize_results(label: str, results: list[Json]) -> list[Json]:
         usages = [result["usage"] for result in results if result["role"] == role]
         fields = sorted({field for usage in usages for field in usage})
         entries.append({"usage": role} | summarize_fields([dict.fromkeys(fields, 0) | use for use in usages], fields))
+    if differences := [result["report"]["differences"] for result in results if "differences" in result["report"]]:
+        sums = {name: sum(part[name] for part in differences) % 2**64 for name in differences[0]}
+        summary |= {"scanned_part_count": len(differences), "wrong_totals": [name for name in sums if sums[name]]}
+    finish_times = sorted(result["finish_time"] for result in results if result["role"] == "node")
+    summary["finish_lead_seconds"] = {
+        name: round(finish_times[-1] - finish_times[int(share * (len(finish_times) - 1))], 1)
+        for name, share in (("half", 0.5), ("90%", 0.9))
+    }
     parts = [result for result in results if "faults" in result["report"]]
     if not parts:
         return entries

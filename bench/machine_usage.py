@@ -10,6 +10,13 @@ from pathlib import Path
 from bench.local_cluster import Json, Server
 from bench.scenarios import read_metrics
 
+INTERFACE_COUNTERS = {
+    "sent_mb_per_second": ("tx_bytes", 1e6),
+    "received_mb_per_second": ("rx_bytes", 1e6),
+    "sent_packets_per_second": ("tx_packets", 1),
+    "received_packets_per_second": ("rx_packets", 1),
+}
+
 
 def read_counters(server: Server) -> dict[str, float]:
     """Returns totals whose rates have the unit in their name. `thread:NAME` is the CPU time of such threads."""
@@ -17,9 +24,9 @@ def read_counters(server: Server) -> dict[str, float]:
     counters: dict[str, float] = collections.defaultdict(float)
     counters["busy_cores"] = (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK")
     interfaces = [path for path in Path("/sys/class/net").glob("*/statistics") if path.parent.name != "lo"]
-    for name, file_name in (("sent_mb_per_second", "tx_bytes"), ("received_mb_per_second", "rx_bytes")):
+    for name, (file_name, unit) in INTERFACE_COUNTERS.items():
         # A sum would count a tunnel's bytes twice.
-        counters[name] = max((int((path / file_name).read_text()) / 1e6 for path in interfaces), default=0)
+        counters[name] = max((int((path / file_name).read_text()) / unit for path in interfaces), default=0)
     for task in Path(f"/proc/{server.pid}/task").glob("*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())

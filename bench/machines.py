@@ -9,7 +9,7 @@ import json
 import sys
 
 from bench.failover import FAULT_SECONDS
-from bench.machine import FAULTS, Machine, add_machine_options
+from bench.machine import FAULTS, Machine, add_machine_options, parse_address
 from bench.machine_summary import summarize_results
 
 
@@ -17,6 +17,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("step", choices=("start", "load", "run", "verify", "stop", "summarize"))
     add_machine_options(parser)
+    parser.add_argument("--host", type=parse_address, help="this machine, as it is named in --tables or --nodes")
     parser.add_argument("--label", help="names the results of a step; by default its name, and `run` for `summarize`")
     parser.add_argument("--start-time", type=float, help="Unix time at which the traffic of `run` starts")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=["none"])
@@ -44,7 +45,13 @@ def main() -> None:
         return machine.start_server() if options.step == "start" else machine.stop_server()
     if options.step == "run":
         names = [name for name in options.faults for _ in range(options.count)]
-        result = machine.run_load(options.start_time, names, options.interval, fault_seconds=options.fault_duration)
+        result = machine.run_load(
+            str(options.start_time),
+            lambda: options.start_time,
+            names,
+            options.interval,
+            get_fault_seconds=lambda name: options.fault_duration,
+        )
     else:
         result = machine.run_bench(f"--{options.step}-only")
     (options.output_directory / f"{options.label or options.step}.json").write_text(json.dumps(result))
