@@ -88,8 +88,19 @@ PLANS = {
         phases=[
             Phase("one-third", ["none"] * 3, interval=10, rate_share=1 / 3),
             Phase("two-thirds", ["none"] * 3, interval=10, rate_share=2 / 3),
-            Phase("leader", ["leader_paused"] * 5, 60, goals_ms={"leader_paused": {"stall_ms": 100, "actor_takeover_ms": 1000}}),
-            Phase("zone", ["zone_paused"], 60, zone_fault_seconds=30, goals_ms={"zone_paused": {"actor_takeover_ms": 15_000}}),
+            Phase(
+                "leader",
+                ["leader_paused"] * 5,
+                60,
+                goals_ms={"leader_paused": {"stall_ms": 100, "actor_takeover_ms": 1000}},
+            ),
+            Phase(
+                "zone",
+                ["zone_paused"],
+                60,
+                zone_fault_seconds=30,
+                goals_ms={"zone_paused": {"actor_takeover_ms": 15_000}},
+            ),
         ],
     ),
 }

@@ -1,6 +1,7 @@
 #include "node/leader_locator.h"
 
 #include "common/test_hooks.h"
+#include "protocol/message_intervals.h"
 
 namespace tillerkv {
 namespace {
@@ -95,6 +96,11 @@ void LeaderLocator::connect_peer(const std::string& address, bool is_tunnel) {
                 if (peer.link.get() != route_link_) return;
                 acknowledgement_time_ = loop_.get_time();
                 detector_.record_arrival();
+              },
+          .get_min_idle_timeout =
+              [this, &peer] {
+                const bool is_used = peer.is_tunnel || (peer.link.get() == route_link_ && !sender_.is_proxied());
+                return is_used ? Duration::zero() : compute_peer_idle_timeout(identity_.context->get_size());
               }});
 }
 
@@ -141,7 +147,9 @@ void LeaderLocator::record_answer(const proto::Message& message) {
 
 void LeaderLocator::handle_proxied_replies(proto::ReplyBatch& batch) {
   forwarder_.handle_replies(batch);
-  if (!batch.replies().empty() || batch.probe_id() != 0) record_answer(proto::Message::default_instance());
+  if (batch.replies().empty() && batch.probe_id() == 0) return;
+  ++proxied_answer_count_;
+  record_answer(proto::Message::default_instance());
 }
 
 // The next tick changes the route. The ping makes the peer answer once it can, wherever the requests have gone.
@@ -162,8 +170,8 @@ void LeaderLocator::send_report(const proto::PeerReport& report) {
   if (peer == peers_.end() || is_route_indirect()) return;
   proto::Message message;
   proto::PeerReport& copy = *message.mutable_peer_report() = report;
-  const std::uint64_t received_bytes = peer->second.link->get_received_bytes();
-  const bool is_silent = std::exchange(received_bytes_at_report_, received_bytes) == received_bytes;
+  const std::uint64_t progress = peer->second.link->get_received_bytes() + proxied_answer_count_;
+  const bool is_silent = std::exchange(progress_at_report_, progress) == progress;
   silent_report_count_ = is_silent ? silent_report_count_ + 1 : 0;
   copy.set_is_leader_silent((is_silent && detector_.is_suspected()) || silent_report_count_ >= kMinSilentReportCount);
   copy.set_held_count(forwarder_.get_held_count() + forwarder_.get_waiting_transaction_count());

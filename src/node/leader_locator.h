@@ -75,8 +75,9 @@ class LeaderLocator {
   Instant routed_time_;
   int relay_search_count_ = 0;  // Since the last route other than a tunnel.
   std::uint64_t report_count_ = 0;
-  std::uint64_t received_bytes_at_report_ = 0;
-  int silent_report_count_ = 0;  // Since the leader's last byte.
+  std::uint64_t proxied_answer_count_ = 0;
+  std::uint64_t progress_at_report_ = 0;  // The bytes from the leader plus proxied_answer_count_.
+  int silent_report_count_ = 0;           // Since the leader's last byte.
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -6,10 +6,14 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
-// A failed proxy delays a request by the sum of these three, and by three direct round trips.
+// A failed proxy delays a request by the sum of these three, and by two direct round trips. Only a proxy that is about
+// to be left exceeds the timeout, so the leader gets few pings.
 constexpr Duration kProbeInterval = 10ms;
-constexpr Duration kProbeTimeout = 10ms;
-constexpr Duration kMaxExcessDelay = 15ms;
+constexpr Duration kProbeTimeout = 24ms;
+constexpr Duration kPingMargin = 8ms;
+// The most by which the round trip through a proxy may exceed two direct ones when the node selects it.
+constexpr Duration kMaxSelectionExcess = 12ms;
+constexpr Duration kPingHalfLife = 1s;
 constexpr Duration kUnselectedProbeInterval = 100ms;
 // Each change of path sends the requests in flight again.
 constexpr Duration kReturnDelay = 500ms;
@@ -29,9 +33,12 @@ ProxyPath::ProxyPath(EventLoop& loop, const Identity& identity, std::string prox
       leave_timer_(loop.create_timer([this] { leave_proxy(); })),
       // A direct ping of an earlier path may still return.
       probe_id_(loop.draw_random() >> 33),
+      ping_round_trip_(kPingHalfLife),
       min_selection_time_(loop.get_time()) {}
 
-Duration ProxyPath::compute_probe_timeout() const { return kProbeTimeout + 2 * handlers_.get_direct_round_trip(); }
+Duration ProxyPath::estimate_direct_round_trip() const {
+  return std::max(handlers_.get_direct_round_trip(), ping_round_trip_.get_maximum(loop_.get_time()));
+}
 
 void ProxyPath::handle_open() {
   proto::Message message;
@@ -56,7 +63,7 @@ void ProxyPath::send_batch(proto::Message& message) {
     probe_ = {.send_time = now};
     next_probe_time_ = now + kProbeInterval;
     message.mutable_request_batches()->mutable_batches(0)->set_probe_id(++probe_id_);
-    is_selected_ ? timer_->start(compute_probe_timeout()) : timer_->cancel();
+    is_selected_ ? timer_->start(kProbeTimeout + estimate_direct_round_trip()) : timer_->cancel();
   }
   link_.send_message(message);
 }
@@ -78,7 +85,8 @@ Result<void> ProxyPath::handle_message(proto::Message& message) {
 
 void ProxyPath::handle_probe_reply() {
   const Instant now = loop_.get_time();
-  const bool is_prompt = now - std::exchange(probe_, std::nullopt)->send_time <= compute_probe_timeout();
+  const bool is_prompt =
+      now - std::exchange(probe_, std::nullopt)->send_time <= kMaxSelectionExcess + 2 * estimate_direct_round_trip();
   if (is_selected_) return timer_->start(std::max(Duration::zero(), next_probe_time_ - now));
   if (!is_prompt || now < min_selection_time_ || handlers_.has_bulk_traffic()) {
     return timer_->start(kUnselectedProbeInterval);
@@ -96,14 +104,18 @@ void ProxyPath::handle_timer() {
     count_probe("proxy_was_slow");
     leave_proxy();
   } else {
-    probe_->is_ping_sent = true;
-    handlers_.send_direct_ping(kMinPingId + probe_id_);
+    ping_ = {kMinPingId + probe_id_, loop_.get_time()};
+    handlers_.send_direct_ping(ping_->id);
   }
 }
 
 void ProxyPath::handle_ping_reply(std::uint64_t id) {
-  if (!probe_ || !probe_->is_ping_sent || id != kMinPingId + probe_id_) return;
-  if (!std::exchange(probe_->is_ping_answered, true)) timer_->start(kMaxExcessDelay);
+  if (!ping_ || id != ping_->id) return;
+  const Instant now = loop_.get_time();
+  ping_round_trip_.add_sample(now - std::exchange(ping_, std::nullopt)->send_time, now);
+  if (!is_selected_ || !probe_ || id != kMinPingId + probe_id_) return;
+  probe_->is_ping_answered = true;
+  timer_->start(kPingMargin);
 }
 
 void ProxyPath::leave_proxy() {

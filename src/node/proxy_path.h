@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "common/decaying_maximum.h"
 #include "protocol/link.h"
 
 namespace tillerkv {
@@ -42,8 +43,11 @@ class ProxyPath {
  private:
   struct Probe {
     Instant send_time;
-    bool is_ping_sent = false;
     bool is_ping_answered = false;
+  };
+  struct Ping {
+    std::uint64_t id;
+    Instant send_time;
   };
 
   void handle_open();
@@ -53,7 +57,7 @@ class ProxyPath {
   void handle_timer();
   void send_probe();
   void leave_proxy();
-  Duration compute_probe_timeout() const;
+  Duration estimate_direct_round_trip() const;
 
   EventLoop& loop_;
   std::string leader_address_;
@@ -64,7 +68,9 @@ class ProxyPath {
   bool is_selected_ = false;
   std::uint64_t probe_id_;      // Of the last probe.
   std::optional<Probe> probe_;  // Unanswered.
-  Instant next_probe_time_{};   // While the path is selected.
+  std::optional<Ping> ping_;    // The last one, until it is answered.
+  DecayingMaximum ping_round_trip_;
+  Instant next_probe_time_{};  // While the path is selected.
   Instant min_selection_time_{};
 };
 

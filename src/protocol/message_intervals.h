@@ -5,11 +5,10 @@
 //   -----                  -------      ----------
 //   Log batches            Log member   3,000
 //   Periodic notices       Log member   1,000
-//   Keepalives             Any          400 for notices, and 63 for each connection to every shard replica
-//   Statuses               Leader       1,000
-//   Subscription updates   Table server 3,000
-//   Subscription points    Node         500, and 1,000 from a table server
-//   Progress checks        Node         500, and 2,000 to a table server
+//   Keepalives             Any          400 for notices, 400 between nodes, and 63 for each connection to every shard
+//   replica Statuses               Leader       1,000 Subscription updates   Table server 3,000 Subscription points
+//   Node         500, and 1,000 from a table server Progress checks        Node         500, and 2,000 to a table
+//   server
 #pragma once
 
 #include <algorithm>
@@ -67,6 +66,11 @@ constexpr Duration compute_notice_idle_timeout(ClusterSize size) {
 // The same for a connection for reads, while its FailureDetector has no suspicion.
 constexpr Duration compute_read_idle_timeout(ClusterSize size) {
   return std::min(enable_from_version_5(size, (size.node_count + size.server_count) * 64ms), kMaxExtendedIdleTimeout);
+}
+
+// The same for a node's connection to a standby, or to a leader that it reaches through a proxy.
+constexpr Duration compute_peer_idle_timeout(ClusterSize size) {
+  return std::min(enable_from_version_5(size, size.node_count * 20ms), kMaxExtendedIdleTimeout);
 }
 
 // Returns the time between two unrequested statuses of an active table server.

@@ -1,23 +1,25 @@
 #include "leader/role/announcer.h"
 
-#include "leader/role/batch_rules.h"
 #include "leader/role/peer_credits.h"
 
 namespace tillerkv {
 
 Announcer::Announcer(EventLoop& loop, std::string address, const LeaderOptions& options, const NodeRegistry& nodes,
                      const LeaseView& lease, const Candidacy& candidacy, PeerService& peers)
-    : address_(std::move(address)),
+    : loop_(loop),
+      address_(std::move(address)),
       options_(options),
       nodes_(nodes),
       lease_(lease),
       candidacy_(candidacy),
       peers_(peers),
+      planner_(peers, options),
       broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {}
 
 void Announcer::handle_leadership_change() {
   if (!leader_fields_.successor_address().empty()) announce_release();
   leader_fields_.Clear();
+  planner_.reset_assignments();
   leader_fields_.set_epoch(candidacy_.get_announced_epoch());
   if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
     pipeline->get_lease_expiry().inherit_silent_leases(silent_leases_);
@@ -69,12 +71,12 @@ proto::Announcement Announcer::describe_leadership() const {
   return announcement;
 }
 
-std::vector<proto::Announcement> Announcer::create_leader_announcements() const {
+std::vector<proto::Announcement> Announcer::create_leader_announcements() {
   std::vector<std::string> addresses = nodes_.get_node_addresses();
   std::vector announcements = grant_credits(describe_leadership(), peers_, addresses.size(), options_);
   if (nodes_.get_cluster_version() < kClusterVersion5) return announcements;
   std::erase(addresses, address_);
-  std::vector rules = create_batch_rules(peers_, addresses, lease_.standbys, options_);
+  std::vector rules = planner_.plan_batches(addresses, lease_.standbys, loop_.get_time());
   for (std::size_t index = 0; index < rules.size(); ++index) {
     *announcements[index].mutable_batch_rules() = std::move(rules[index]);
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "leader/role/batch_planner.h"
 #include "leader/role/candidacy.h"
 #include "leader/role/peer_service.h"
 
@@ -31,16 +32,18 @@ class Announcer {
 
  private:
   proto::Announcement describe_leadership() const;
-  std::vector<proto::Announcement> create_leader_announcements() const;
+  std::vector<proto::Announcement> create_leader_announcements();
   void announce_release();
   void broadcast_version();
 
+  EventLoop& loop_;
   std::string address_;
   const LeaderOptions& options_;
   const NodeRegistry& nodes_;
   const LeaseView& lease_;
   const Candidacy& candidacy_;
   PeerService& peers_;
+  BatchPlanner planner_;
   std::map<ChannelId, std::optional<std::string>> sent_announcements_;  // Serialized, without their points.
   proto::Announcement relay_announcement_;
   proto::Announcement leader_fields_;  // Those that were set during this lease.

@@ -34,7 +34,7 @@ std::vector<std::optional<std::size_t>> assign_proxies(std::span<const ProxyCand
       if (nodes[index].is_eligible) proxies.emplace_back(hash_address(nodes[index].address, 0), index);
     }
     if (proxies.empty()) continue;
-    std::ranges::sort(proxies);
+    std::ranges::sort(proxies, {}, [&](const auto& proxy) { return std::pair(nodes[proxy.second].penalty, proxy); });
     proxies.resize(std::clamp<std::size_t>(count_proxies(members.size()), 1, proxies.size()));
     for (const std::size_t index : members) {
       const auto compute_rank = [&](const auto& proxy) { return hash_address(nodes[index].address, proxy.first); };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -11,7 +12,8 @@ namespace tillerkv {
 struct ProxyCandidate {
   std::string_view address;
   std::string_view zone;
-  bool is_eligible = false;  // It may be a proxy.
+  bool is_eligible = false;   // It may be a proxy.
+  std::uint64_t penalty = 0;  // Nodes with a lower one are preferred.
 };
 
 // Returns the index of the proxy of each of `nodes`, or no index if none is eligible. There are about `proxy_count`

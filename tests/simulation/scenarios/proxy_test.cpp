@@ -1,6 +1,7 @@
 // Batches between nodes and the leader, directly and through proxies.
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "common/test_hooks.h"
@@ -127,8 +128,8 @@ TEST_F(ProxyTest, TwoHundredNodesKeepPacketBudgetsAndSurviveLeader) {
   fmt::print("RESULT leader {:.0f} packets/s; busiest proxy {:.0f}; median {} us\n", leader_rate, max_node_rate,
              latencies[latencies.size() / 2] / 1us);
   // 12,000 frames of the proxies, and the keepalives, pings and announcements of the direct connections.
-  EXPECT_LT(leader_rate, 16'000);
-  EXPECT_LT(max_node_rate, 15'000);
+  EXPECT_LT(leader_rate, 14'000);
+  EXPECT_LT(max_node_rate, 17'000);
   EXPECT_LT(latencies[latencies.size() / 2], 12ms);
 
   const std::uint64_t resend_count = probe_counts["commit_resent_by_node"];
@@ -151,8 +152,8 @@ TEST_F(ProxyTest, TwoHundredNodesWithoutProxiesArePaced) {
   const std::map<std::string, double> rates = measure_packet_rates([&] { latencies = run_load(3333us, 200ms); });
   fmt::print("RESULT leader {:.0f} packets/s; median {} us\n", rates.at(get_leader().address),
              latencies[latencies.size() / 2] / 1us);
-  // 10,000 batches and 2,000 heartbeats, and their replies.
-  EXPECT_LT(rates.at(get_leader().address), 28'000);
+  // 10,000 batches, 2,000 heartbeats, and their replies, some of which span two records.
+  EXPECT_LT(rates.at(get_leader().address), 30'000);
 }
 
 TEST_F(ProxyTest, PausedProxyDelaysCommitsBrieflyAndEndsNoLease) {
@@ -174,13 +175,14 @@ TEST_F(ProxyTest, NodesMoveToAnotherProxyAfterKill) {
 }
 
 // The proxy keeps delivering, and the leader keeps hearing it.
-TEST_F(ProxyTest, NodesLeaveProxyWhoseLinkIsTooSlowAndReturn) {
+TEST_F(ProxyTest, LeaderReplacesProxyWhoseLinkIsTooSlow) {
   start_with_one_proxy();
   get_network().set_bandwidth(proxy_->address, get_leader().address, 50e3);
   expect_bounded_delay();
+  const std::map<std::string, double> rates = measure_packet_rates([&] { run_load(2ms, 200ms); });
+  EXPECT_LT(rates.at(get_leader().address), 2'000);
+  EXPECT_GE(count_proxied_nodes(), 6);
   get_network().set_bandwidth(proxy_->address, get_leader().address, 0);
-  run_for(2s);
-  EXPECT_EQ(count_proxied_nodes(), 7);
 }
 
 TEST_F(ProxyTest, LossOfRepliesAfterLastRequestIsDetected) {
