@@ -27,6 +27,7 @@ from bench.machine_summary import summarize_results
 from bench.machine_usage import UsageMeter
 from bench.scale_exchange import Exchange, RunAborted
 from bench.scale_plans import PLANS, Phase, Plan, list_missed_goals
+from bench.scenarios import sleep_until
 
 BULK_THREAD_COUNT = 8
 # A table machine may have failed, which the cluster tolerates.
@@ -89,7 +90,7 @@ class Participant:
 
     def run_bulk_step(self, label: str, *arguments: object) -> Json:
         def run_part() -> Json:
-            self.wait_for_start_time(label)
+            sleep_until(self.wait_for_start_time(label))
             return self.machine.run_bench(*arguments)
 
         return self.run_step(label, run_part)[0]
