@@ -1,7 +1,7 @@
-"""Times one client process whose actors update their own rows, with and without cached sessions.
+"""Times one client process whose actors update their own rows, in sessions without and with a cache, and on a host.
 
 An action reads 4 rows and increments the counters of 2. The sum of the counters is checked after each run.
-An executor takes ADDRESSES ACTOR_COUNT ROW_COUNT CALL_COUNT IS_CACHED SECONDS, keeps CALL_COUNT calls of each actor in
+An executor takes ADDRESSES ACTOR_COUNT ROW_COUNT CALL_COUNT MODE SECONDS, keeps CALL_COUNT calls of each actor in
 progress, and prints its commit count, and the seconds that it took to open the sessions and to run the actions.
 """
 
@@ -21,6 +21,7 @@ from bench.actors.executor import PAYLOAD, WRITE_COUNT, make_prefix
 from bench.local_cluster import DEFAULT_BINARY, start_cluster
 
 LOAD_BATCH_SIZE = 10_000
+MODES = ("uncached", "cached", "hosted")
 
 
 class Case(NamedTuple):
@@ -58,7 +59,7 @@ def load_rows(database: tillerkv.Database, case: Case) -> None:
 
 
 def sum_counters(database: tillerkv.Database) -> int:
-    return sum(int.from_bytes(value[:8], "little") for _, value in database.snapshot().get_range(b"", b"\xff"))
+    return sum(int.from_bytes(value[:8], "little") for _, value in database.snapshot().get_range(b"actor/", b"actor0"))
 
 
 def get_child_cpu_seconds() -> float:
@@ -72,7 +73,7 @@ def measure_run(database: tillerkv.Database, command: list[object]) -> str:
     cpu_us = 1e6 * (get_child_cpu_seconds() - initial_cpu_seconds) / commit_count
     if (increment_count := sum_counters(database) - initial_sum) != WRITE_COUNT * commit_count:
         raise AssertionError(f"{commit_count:.0f} commits added {increment_count} to the counters")
-    return f"{commit_count / run_seconds:11.0f}{cpu_us:7.0f}{1000 * open_seconds:8.0f}"
+    return f"{commit_count / run_seconds:11.0f}{cpu_us:7.1f}{1000 * open_seconds:8.0f}"
 
 
 def main() -> None:
@@ -84,7 +85,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--cluster", default="--nodes 3", help="options of `tillerkv cluster`")
     options = parser.parse_args()
-    print(f"{'case':12}{'client':8}" + "".join(f"{mode + '/s':>11} cpu_us open_ms" for mode in ("uncached", "cached")))
+    print(f"{'case':12}{'client':8}" + "".join(f"{mode + '/s':>11} cpu_us open_ms" for mode in MODES))
     with tempfile.TemporaryDirectory() as directory:
         with start_cluster(options.binary, Path(directory), shlex.split(options.cluster)) as cluster:
             # As for most clients of a large cluster, the node is not the leader.
@@ -95,9 +96,13 @@ def main() -> None:
                 if client == options.clients[0]:
                     load_rows(database, case)
                 command = [*build_commands(options.binary)[client], address, case.actor_count, case.row_count]
-                uncached = measure_run(database, [*command, 1, 0, options.duration])
-                cached = measure_run(database, [*command, case.call_count, 1, options.duration])
-                print(f"{name:12}{client:8}{uncached}{cached}", flush=True)
+                columns = [
+                    measure_run(
+                        database, [*command, 1 if mode == "uncached" else case.call_count, mode, options.duration]
+                    )
+                    for mode in MODES
+                ]
+                print(f"{name:12}{client:8}{''.join(columns)}", flush=True)
             database.close()
 
 

@@ -39,37 +39,55 @@ Future<void> update_state(Transaction transaction, const std::string& prefix, st
   co_return {};
 }
 
-Future<std::int64_t> repeat_action(Session session, std::uint64_t row_count, Clock::time_point end_time) {
-  const auto function = [&](Transaction& transaction) {
-    return update_state(transaction, session.get_client_id(), row_count);
-  };
+// It has either a session or a host.
+struct Actor {
+  std::string id;
+  std::string prefix;
+  std::optional<Session> session;
+  std::optional<ActorHost> host;
+};
+
+Future<std::int64_t> repeat_action(const Actor& actor, std::uint64_t row_count, Clock::time_point end_time) {
+  const auto function = [&](Transaction& transaction) { return update_state(transaction, actor.prefix, row_count); };
   std::int64_t commit_count = 0;
   for (; Clock::now() < end_time; ++commit_count) {
-    if (const Result<void> result = co_await session.run(function); !result) co_return std::unexpected(result.error());
+    const Result<void> result =
+        co_await (actor.host ? actor.host->run(actor.id, function) : actor.session->run(function));
+    if (!result) co_return std::unexpected(result.error());
   }
   co_return commit_count;
+}
+
+std::vector<Actor> open_actors(const Database& database, int actor_count, const std::string& mode) {
+  std::optional<ActorHost> host;
+  if (mode == "hosted") {
+    host =
+        get_or_exit(database.open_actor_host("actors", {.name = "executor", .cache_prefixes = {"actor/{}/"}}).wait());
+  }
+  std::vector<Actor> actors;
+  std::vector<Future<Session>> openings;
+  for (int index = 0; index < actor_count; ++index) {
+    const std::string prefix = "actor/" + std::to_string(index) + "/";
+    actors.push_back({std::to_string(index), prefix, std::nullopt, host});
+    SessionOptions options;
+    if (mode == "cached") options.cache_ranges.push_back({prefix, get_prefix_end(prefix)});
+    if (!host) openings.push_back(database.open_session(prefix, std::move(options)));
+  }
+  for (std::size_t index = 0; index < openings.size(); ++index)
+    actors[index].session = get_or_exit(openings[index].wait());
+  return actors;
 }
 
 void run_actors(const std::vector<std::string>& arguments) {
   const Database database = get_or_exit(connect(arguments.at(1)));
   const Clock::time_point open_time = Clock::now();
-  std::vector<Future<Session>> openings;
-  for (int actor = 0; actor < std::stoi(arguments.at(2)); ++actor) {
-    const std::string prefix = "actor/" + std::to_string(actor) + "/";
-    SessionOptions options;
-    if (arguments.at(5) == "1") options.cache_ranges.push_back({prefix, get_prefix_end(prefix)});
-    openings.push_back(database.open_session(prefix, std::move(options)));
-  }
-  std::vector<Session> sessions;
-  sessions.reserve(openings.size());
-  for (Future<Session>& opening : openings) sessions.push_back(get_or_exit(opening.wait()));
+  const std::vector<Actor> actors = open_actors(database, std::stoi(arguments.at(2)), arguments.at(5));
 
   const Clock::time_point start_time = Clock::now();
   const auto end_time = start_time + std::chrono::duration_cast<Clock::duration>(Seconds(std::stod(arguments.at(6))));
   std::vector<Future<std::int64_t>> loops;
   for (int call = 0; call < std::stoi(arguments.at(4)); ++call) {
-    for (const Session& session : sessions)
-      loops.push_back(repeat_action(session, std::stoull(arguments[3]), end_time));
+    for (const Actor& actor : actors) loops.push_back(repeat_action(actor, std::stoull(arguments[3]), end_time));
   }
   std::int64_t commit_count = 0;
   for (Future<std::int64_t>& loop : loops) commit_count += get_or_exit(loop.wait());

@@ -5,7 +5,8 @@ const READ_COUNT = 4;
 const WRITE_COUNT = 2;
 
 const database = connect(process.argv[2]);
-const [actorCount, rowCount, callCount, isCached, duration] = process.argv.slice(3).map(Number);
+const [actorCount, rowCount, callCount, , duration] = process.argv.slice(3).map(Number);
+const mode = process.argv[6];
 const getSeconds = () => performance.now() / 1000;
 const repeatCall = (count, call) => Promise.all(Array.from({ length: count }, (_, index) => call(index)));
 
@@ -21,15 +22,20 @@ async function updateState(tx, prefix) {
 }
 
 const openTime = getSeconds();
-const sessions = await repeatCall(actorCount, (actor) => {
+const hostOptions = { cachePrefixes: ["actor/{}/"] };
+const host = mode === "hosted" && (await database.openActorHost("actors", "executor", hostOptions));
+const runFunctions = await repeatCall(actorCount, async (actor) => {
+  if (host) return host.run.bind(host, String(actor));
   const prefix = `actor/${actor}/`;
-  return database.openSession(prefix, { cacheRanges: isCached ? [getPrefixRange(prefix)] : [] });
+  const cacheRanges = mode === "cached" ? [getPrefixRange(prefix)] : [];
+  const session = await database.openSession(prefix, { cacheRanges });
+  return session.run.bind(session);
 });
 const startTime = getSeconds();
 let commitCount = 0;
 await repeatCall(actorCount * callCount, async (index) => {
-  const session = sessions[index % actorCount];
-  const prefix = String(session.clientId);
-  for (; getSeconds() < startTime + duration; ++commitCount) await session.run((tx) => updateState(tx, prefix));
+  const run = runFunctions[index % actorCount];
+  const prefix = `actor/${index % actorCount}/`;
+  for (; getSeconds() < startTime + duration; ++commitCount) await run((tx) => updateState(tx, prefix));
 });
 console.log(`${commitCount} ${startTime - openTime} ${getSeconds() - startTime}`);
