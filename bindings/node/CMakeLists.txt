@@ -1,7 +1,7 @@
 # Leaves dist/tillerkv.node. `npm run build` builds it, after `npm ci` has installed the headers.
 add_library(tillerkv_nodejs MODULE EXCLUDE_FROM_ALL native/addon.cpp native/completions.cpp
             native/exit_report.cpp native/ownership.cpp native/values.cpp native/cached_snapshots.cpp
-            native/queues.cpp native/tuples.cpp native/change_feed.cpp)
+            native/queues.cpp native/tuples.cpp native/change_feed.cpp native/actor_hosts.cpp)
 target_include_directories(tillerkv_nodejs SYSTEM PRIVATE node_modules/node-api-headers/include
                                                           node_modules/node-addon-api)
 target_compile_definitions(tillerkv_nodejs PRIVATE NAPI_VERSION=8 NAPI_CPP_EXCEPTIONS NODE_ADDON_API_DISABLE_DEPRECATED

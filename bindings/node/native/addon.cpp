@@ -288,6 +288,7 @@ Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
   add_cached_snapshot_functions(exports);
   add_database_functions(exports);
   add_ownership_functions(exports);
+  add_actor_host_functions(exports);
   add_change_feed_functions(exports);
   add_exit_functions(env, exports);
   return object;

@@ -20,8 +20,10 @@ Napi::Value convert_result(Arguments arguments, Result<T> result) {
 void add_cached_snapshot_functions(Exports& exports) {
   exports.add_function("getCachedSnapshot", [](Arguments arguments) {
     const Timeout timeout = arguments[1].IsUndefined() ? kDefaultCachedSnapshotTimeout : parse_timeout(arguments[1]);
-    return create_handle(arguments.Env(), get_database(arguments),
-                         get_value(arguments, get_object<Session>(arguments).get_cached_snapshot(timeout).wait()));
+    const auto* host = std::get_if<ActorHost>(&get_handle(arguments).object);
+    Future<CachedSnapshot> snapshot = host ? host->get_cached_snapshot(parse_bytes(arguments[2], "actorId"), timeout)
+                                           : get_object<Session>(arguments).get_cached_snapshot(timeout);
+    return create_handle(arguments.Env(), get_database(arguments), get_value(arguments, snapshot.wait()));
   });
   exports.add_function("getCachedVersion", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_object<CachedSnapshot>(arguments).get_version());

@@ -14,7 +14,7 @@ inline constexpr std::uint64_t kMaxUint32 = std::numeric_limits<std::uint32_t>::
 // Every object keeps its database open. The database's own handle has no `object`.
 struct Handle {
   using Object = std::variant<std::monostate, Session, Transaction, Snapshot, RangeIterator, QueueConsumer, OwnerLease,
-                              CachedSnapshot, std::stop_source>;
+                              CachedSnapshot, ActorHost, std::stop_source>;
 
   // Tells V8 how much native memory a collection of this handle would free, so that it collects in time.
   void report_memory(Napi::Env env, std::size_t byte_count) {
@@ -56,7 +56,8 @@ Napi::Value convert_future(Arguments arguments, Future<T> future, bool allows_im
   auto convert = [](Napi::Env env, const Database& owner, Result<T>& result) -> Napi::Value {
     if constexpr (std::is_void_v<T>) {
       return env.Undefined();
-    } else if constexpr (std::is_same_v<T, Snapshot> || std::is_same_v<T, Session> || std::is_same_v<T, OwnerLease>) {
+    } else if constexpr (std::is_same_v<T, Snapshot> || std::is_same_v<T, Session> || std::is_same_v<T, OwnerLease> ||
+                         std::is_same_v<T, ActorHost>) {
       return create_handle(env, owner, std::move(*result));
     } else if constexpr (std::is_same_v<T, std::optional<Transaction>>) {
       return *result ? create_handle(env, owner, std::move(**result)) : env.Undefined();
@@ -133,6 +134,8 @@ inline SessionOptions parse_session_options(Arguments arguments, std::size_t ind
   return options;
 }
 
+// In actor_hosts.cpp.
+void add_actor_host_functions(Exports& exports);
 // In cached_snapshots.cpp.
 void add_cached_snapshot_functions(Exports& exports);
 // In change_feed.cpp.

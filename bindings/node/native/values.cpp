@@ -179,6 +179,14 @@ Napi::Value convert_value(Napi::Env env, const LeaseRecord& lease) {
                              {"isLive", Napi::Boolean::New(env, lease.is_live)}});
 }
 
+Napi::Value convert_value(Napi::Env env, const ActorHostRecord& host) {
+  Napi::Object object = Napi::Object::New(env);
+  object.Set("lease", convert_value(env, host.lease));
+  object.Set("groupCount", host.group_count);
+  object.Set("isDraining", host.is_draining);
+  return object;
+}
+
 Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome) {
   return create_object(
       env, {{"isCommitted", outcome.is_committed ? Napi::Boolean::New(env, *outcome.is_committed) : env.Undefined()},

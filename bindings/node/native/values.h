@@ -34,6 +34,7 @@ Napi::Value convert_value(Napi::Env env, const ReadResult& result);
 Napi::Value convert_value(Napi::Env env, const Outcome& outcome);
 Napi::Value convert_value(Napi::Env env, const CommitId& id);
 Napi::Value convert_value(Napi::Env env, const LeaseRecord& lease);
+Napi::Value convert_value(Napi::Env env, const ActorHostRecord& host);
 Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome);
 Napi::Value convert_value(Napi::Env env, const QueueMessage& message);
 Napi::Value convert_value(Napi::Env env, const ClientStatistics& statistics);

@@ -1,94 +1,19 @@
-import { types } from "node:util";
-
+import { ActorHost } from "./actor_host";
 import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
-import { CachedCall } from "./cached_call";
 import { CachedSnapshot } from "./cached_snapshot";
 import { ChangeFeed } from "./change_feed";
 import { ClosedError, TillerKvError } from "./errors";
-import { trackCall } from "./exit_report";
 import { type Handle, native, type SessionArguments } from "./native";
 import { OwnerLease, waitForWatch } from "./owner_lease";
-import { RunRecord } from "./run_record";
+import { checkRunOptions, runCall, type TransactionFunction } from "./run_call";
 import { convertElements, ElementBuffer, Stream } from "./stream";
-import { Snapshot, Transaction, type Watch } from "./transaction";
+import { Snapshot, Transaction } from "./transaction";
 import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
 import type { LeaseOptions, LeaseRecord, ListSessionsOptions, OpenSessionsOptions, SessionEventKind } from "./types";
 import type { RunOptions, SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
-import type { ChangeFeedOptions, ConsumeOptions, Message } from "./types";
+import type { ActorHostOptions, ActorHostRecord, ChangeFeedOptions, ConsumeOptions, Message } from "./types";
 
 type MessageHandler = (tx: Transaction, message: Message) => unknown;
-type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
-
-// Bounds the search of a result below its own elements.
-const MAX_NESTED_VALUE_COUNT = 1000;
-
-/** Includes the results of `Iterator.prototype.map` and its siblings, which call their function only on demand. */
-function isGenerator(value: object): boolean {
-  if (types.isGeneratorObject(value)) return true;
-  const prototype = Object.getPrototypeOf(value) as object | null;
-  return Object.getOwnPropertyDescriptor(prototype ?? {}, Symbol.toStringTag)?.value === "Iterator Helper";
-}
-
-/** Returns the elements of an array, map, set or plain object. Calls no getter of an object. */
-function listElements(value: object): Iterable<unknown> {
-  // Iteration would visit every absent index of a sparse array.
-  if (Array.isArray(value)) return Object.values(value as unknown[]);
-  if (types.isMap(value) || types.isSet(value)) return value.values();
-  if (Object.getPrototypeOf(value) !== Object.prototype) return [];
-  return Object.values(Object.getOwnPropertyDescriptors(value)).map((field): unknown => field.value);
-}
-
-function containsGenerator(result: unknown): boolean {
-  if (typeof result !== "object" || result === null) return false;
-  const values = new Set([result]);
-  let remainingCount = MAX_NESTED_VALUE_COUNT;
-  for (const value of values) {
-    if (isGenerator(value)) return true;
-    if (remainingCount <= 0) continue;
-    for (const element of listElements(value)) {
-      if (typeof element === "object" && element !== null) values.add(element);
-      if (value !== result && --remainingCount <= 0) break;
-    }
-  }
-  return false;
-}
-
-/** Calls `fn`, and checks that it has left no work for after the commit. */
-async function callFunction<T>(fn: TransactionFunction<T>, tx: Transaction): Promise<T> {
-  const value = await fn(tx);
-  if (containsGenerator(value)) {
-    throw new TypeError("fn returned a generator, which would run after the commit: use an async function");
-  }
-  await tx.checkLateReads();
-  return value;
-}
-
-async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, isQueued: boolean): Promise<T> {
-  if (isQueued) await native.waitForTurn(attempt);
-  const call = new CachedCall(attempt);
-  for (;;) {
-    const watches: Watch[] = [];
-    let result: { value: T } | { error: unknown };
-    try {
-      const value = callFunction(fn, new Transaction(attempt, (watch) => watches.push(watch)));
-      result = { value: await call.raceWithEnd(value) };
-    } catch (error) {
-      result = { error };
-    }
-    try {
-      const nextAttempt = await native.finishAttempt(attempt, "error" in result);
-      if (nextAttempt === undefined) {
-        if ("error" in result) throw result.error;
-        watches.length = 0;
-        native.reportCommit(attempt);
-        return result.value;
-      }
-      attempt = nextAttempt;
-    } finally {
-      for (const watch of watches) watch.cancel();
-    }
-  }
-}
 
 function parseCacheRange(range: CacheRange): readonly Bytes[] {
   if (Array.isArray(range) && range.length === 2) return range as readonly Bytes[];
@@ -132,19 +57,8 @@ export abstract class TransactionSource {
   async run<T>(fn: TransactionFunction<T>, options: RunOptions = {}): Promise<T> {
     checkArgumentCount("run", arguments.length, 2);
     checkOptions("run", options, ["timeoutMs", "signal", "record"]);
-    checkSignal(options.signal);
-    const { record } = options;
-    if (record !== undefined && !(record instanceof RunRecord)) throw new TypeError("record must be a RunRecord");
-    const attempt = native.begin(this.handle, options.timeoutMs, true);
-    if (record) native.attachRecord(attempt, record.handle);
-    const stopListening = listenForAbort(options.signal, () => {
-      native.abandonRun(attempt);
-    });
-    try {
-      return await trackCall(runAttempts(fn, attempt, this.isCached));
-    } finally {
-      stopListening?.();
-    }
+    checkRunOptions(options);
+    return await runCall(fn, native.begin(this.handle, options.timeoutMs, true), this.isCached, options);
   }
 
   /**
@@ -389,6 +303,38 @@ export class Database extends TransactionSource {
     checkOptions("listSessions", options, ["partIndex", "partCount", "timeoutMs"]);
     const { partIndex = 0, partCount = 1 } = options;
     return await native.listSessions(this.handle, leaseId, partIndex, partCount, options.timeoutMs);
+  }
+
+  /** Joins the hosts of `actorSet`, and ends an older one of that name. */
+  async openActorHost(actorSet: Bytes, name: Bytes, options: ActorHostOptions = {}): Promise<ActorHost> {
+    checkArgumentCount("openActorHost", arguments.length, 3);
+    checkOptions("openActorHost", options, [
+      "value",
+      "ttlMs",
+      "idleTimeoutMs",
+      "cachePrefixes",
+      "requestPrefix",
+      "requestHistory",
+      "maxPoolSize",
+      "pipelineDepth",
+      "timeoutMs",
+    ]);
+    const cachePrefixes = copyList(options.cachePrefixes ?? [], "cachePrefixes");
+    return new ActorHost(await native.openActorHost(this.handle, actorSet, name, options, cachePrefixes));
+  }
+
+  /** Resolves to the actor's probable host from a cached directory, unless it has no live one. */
+  async locateActor(actorSet: Bytes, actorId: Bytes, options: TimeoutOptions = {}): Promise<LeaseRecord | undefined> {
+    checkArgumentCount("locateActor", arguments.length, 3);
+    checkOptions("locateActor", options, ["timeoutMs"]);
+    return await native.locateActor(this.handle, actorSet, actorId, options.timeoutMs);
+  }
+
+  /** Resolves to the live hosts by ascending name, from that directory. */
+  async listActorHosts(actorSet: Bytes, options: TimeoutOptions = {}): Promise<ActorHostRecord[]> {
+    checkArgumentCount("listActorHosts", arguments.length, 2);
+    checkOptions("listActorHosts", options, ["timeoutMs"]);
+    return await native.listActorHosts(this.handle, actorSet, options.timeoutMs);
   }
 
   getStatistics(): Statistics {

@@ -108,6 +108,12 @@ export class LeaseEndedError extends TillerKvError {
   override readonly name = "LeaseEndedError";
 }
 
+/** The call has not taken effect and cannot, because this host does not own the actor. `owner` probably does. */
+export class NotOwnerError extends TillerKvError {
+  override readonly name = "NotOwnerError";
+  declare readonly owner: LeaseRecord | undefined;
+}
+
 /** An argument is invalid, or the transaction has ended. */
 export class InvalidArgumentError extends TillerKvError {
   override readonly name = "InvalidArgumentError";
@@ -166,6 +172,7 @@ const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
   session_fenced: SessionFencedError,
   session_owned: SessionOwnedError,
   lease_ended: LeaseEndedError,
+  not_owner: NotOwnerError,
   invalid_argument: InvalidArgumentError,
   too_large: TooLargeError,
   permission_denied: PermissionDeniedError,

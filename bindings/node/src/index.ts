@@ -1,3 +1,4 @@
+export { ActorHost } from "./actor_host";
 export { CachedSnapshot } from "./cached_snapshot";
 export { ChangeFeed } from "./change_feed";
 export { connect, Database, getPrefixRange, Session } from "./database";

@@ -2,6 +2,7 @@
 import { createError, type TillerKvError } from "./errors";
 import type { PackedBuffers } from "./packed_buffers";
 import type { Bytes, CommitId, Integer, LeaseRecord, Message, Outcome, Range } from "./types";
+import type { ActorHostEvent, ActorHostOptions, ActorHostRecord, ActorHostStatistics } from "./types";
 import type { SessionEventKind, Statistics } from "./types";
 
 /** An opaque C++ object. */
@@ -115,7 +116,7 @@ interface Native {
   getLastCommittedSequence(session: Handle): bigint;
   closeSession(session: Handle, timeoutMs: Timeout): Promise<void>;
 
-  getCachedSnapshot(session: Handle, timeoutMs: Timeout): Handle;
+  getCachedSnapshot(sessionOrHost: Handle, timeoutMs: Timeout, actorId?: Bytes): Handle;
   getCachedVersion(snapshot: Handle): bigint;
   getCachedValue(snapshot: Handle, key: Bytes): Buffer | undefined;
   getCachedValues(snapshot: Handle, keys: readonly Bytes[]): PackedBuffers;
@@ -132,12 +133,33 @@ interface Native {
   describeLease(lease: Handle): Omit<LeaseRecord, "isLive">;
   renewLease(lease: Handle): void;
   watchLeaseEnd(lease: Handle, timeoutMs: Timeout): NativeWatch<undefined>;
+  isLeaseConfirmed(lease: Handle): boolean;
+  watchConfirmation(lease: Handle, timeoutMs: Timeout): NativeWatch<undefined>;
   closeLease(lease: Handle, timeoutMs: Timeout): Promise<void>;
   revokeLease(database: Handle, leaseId: Integer, timeoutMs: Timeout): Promise<void>;
   listLeases(database: Handle, timeoutMs: Timeout): Promise<LeaseRecord[]>;
   watchLeases(database: Handle): NativeStream<LeaseRecord>;
   getOwner(database: Handle, clientId: Bytes, timeoutMs: Timeout): Promise<LeaseRecord | undefined>;
   listSessions(database: Handle, leaseId: Integer, index: number, count: number, timeoutMs: Timeout): Promise<Buffer[]>;
+
+  openActorHost(
+    database: Handle,
+    actorSet: Bytes,
+    name: Bytes,
+    options: ActorHostOptions,
+    cachePrefixes: Bytes[],
+  ): Promise<Handle>;
+  describeHost(host: Handle): LeaseRecord;
+  beginActorCall(host: Handle, actorId: Bytes, timeoutMs: Timeout, requestId?: Bytes, prefetch?: Bytes[]): Handle;
+  findRequestResult(attempt: Handle): Promise<[isStored: boolean, result: Buffer | undefined]>;
+  storeRequestResult(attempt: Handle, result: unknown): void;
+  deactivateActor(host: Handle, actorId: Bytes): void;
+  readHostEvents(host: Handle): NativeStream<ActorHostEvent>;
+  getHostStatistics(host: Handle): ActorHostStatistics;
+  drainHost(host: Handle, timeoutMs: Timeout): Promise<void>;
+  closeHost(host: Handle, timeoutMs: Timeout): Promise<void>;
+  locateActor(database: Handle, actorSet: Bytes, actorId: Bytes, timeoutMs: Timeout): Promise<LeaseRecord | undefined>;
+  listActorHosts(database: Handle, actorSet: Bytes, timeoutMs: Timeout): Promise<ActorHostRecord[]>;
 
   connect(addresses: string, clusterId: string, tlsDirectory: string, cacheMemoryBytes?: Integer): Handle;
   snapshot(database: Handle, version?: Integer, allowStale?: boolean, timeoutMs?: number): Promise<Handle>;

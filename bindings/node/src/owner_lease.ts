@@ -43,6 +43,19 @@ export class OwnerLease {
     await waitForWatch(native.watchLeaseEnd(this.handle, options.timeoutMs), options.signal);
   }
 
+  /** False after the end, or one TTL after the last confirmed renewal was sent. It may become true again. */
+  get isConfirmed(): boolean {
+    return native.isLeaseConfirmed(this.handle);
+  }
+
+  /** Resolves when `isConfirmed` is false. Unlike `waitUntilEnded`, it needs no connection. */
+  async waitUntilUnconfirmed(options: CancellableOptions = {}): Promise<void> {
+    checkArgumentCount("waitUntilUnconfirmed", arguments.length, 1);
+    checkOptions("waitUntilUnconfirmed", options, ["timeoutMs", "signal"]);
+    checkSignal(options.signal);
+    await waitForWatch(native.watchConfirmation(this.handle, options.timeoutMs), options.signal);
+  }
+
   /** Ends the lease, which keeps its sessions until they are claimed. */
   async close(options: TimeoutOptions = {}): Promise<void> {
     checkArgumentCount("close", arguments.length, 1);

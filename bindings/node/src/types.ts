@@ -187,3 +187,46 @@ export interface Change {
   annotation: Buffer;
   mutations: Mutation[];
 }
+
+/** In a prefix, `{}` stands for the actor ID. See docs/actor-hosts.md. */
+export interface ActorHostOptions extends TimeoutOptions {
+  value?: Bytes | undefined;
+  /** Default: 2,000. */
+  ttlMs?: number | undefined;
+  /** An actor without a call for this long is deactivated. Default: 300,000. */
+  idleTimeoutMs?: number | undefined;
+  cachePrefixes?: readonly Bytes[] | undefined;
+  /** Where calls with a `requestId` store their results. */
+  requestPrefix?: Bytes | undefined;
+  /** The number of request IDs that each actor remembers. Default: 64. */
+  requestHistory?: number | undefined;
+  /** The number of actors that may have pending commits at a time. Default: 1,024. */
+  maxPoolSize?: number | undefined;
+  pipelineDepth?: number | undefined;
+}
+
+export interface ActorCallOptions extends RunOptions {
+  /** The call takes effect at most once, and a repetition yields its result. IDs must grow with time. */
+  requestId?: Bytes | undefined;
+  /** Keys that are read while the actor's earlier calls run. */
+  prefetch?: readonly Bytes[] | undefined;
+}
+
+export type ActorHostEvent =
+  | [actorId: Buffer, kind: "deactivated" | "written"]
+  | [actorId: undefined, kind: "unconfirmed" | "confirmed" | "ended"];
+
+export interface ActorHostRecord {
+  lease: LeaseRecord;
+  groupCount: number;
+  isDraining: boolean;
+}
+
+export interface ActorHostStatistics {
+  groupCount: number;
+  activeActorCount: number;
+  poolSize: number;
+  /** Totals of the calls that have started, and of those that found their actor's cache loaded. */
+  callCount: number;
+  cachedCallCount: number;
+}

@@ -5,6 +5,7 @@ import { types } from "node:util";
 import * as tillerkv from "../../../bindings/node/dist/index.js";
 
 const HANDLE_CLASSES = [
+  "ActorHost",
   "CachedSnapshot",
   "ChangeFeed",
   "Database",
@@ -17,7 +18,7 @@ const HANDLE_CLASSES = [
   "Watch",
 ];
 const FUNCTION_ERROR = new Error("the transaction function failed");
-// By request ID: takes whether the running transaction function has failed.
+// By request ID: takes the message that ends the running transaction function.
 const functionResolvers = new Map();
 const objects = [tillerkv];
 
@@ -71,7 +72,18 @@ const ARGUMENT_CONVERTERS = {
   watchLeases: (timeout) => [convertTimeout(timeout)],
   readSessionEvents: (timeout) => [convertTimeout(timeout)],
   waitUntilEnded: (timeout) => [convertTimeout(timeout)],
-  getCachedSnapshot: (timeout) => [convertTimeout(timeout)],
+  waitUntilUnconfirmed: (timeout) => [convertTimeout(timeout)],
+  openActorHost: (actorSet, name, value, ttl, idleTimeout, cachePrefixes, requestPrefix, ...rest) => {
+    const [requestHistory, maxPoolSize, pipelineDepth, timeout] = rest;
+    const times = { ttlMs: 1000 * ttl, idleTimeoutMs: 1000 * idleTimeout, ...convertTimeout(timeout) };
+    const limits = { requestHistory, maxPoolSize, pipelineDepth };
+    return [actorSet, name, { value, cachePrefixes, requestPrefix, ...times, ...limits }];
+  },
+  locateActor: (actorSet, actorId, timeout) => [actorSet, actorId, convertTimeout(timeout)],
+  listActorHosts: (actorSet, timeout) => [actorSet, convertTimeout(timeout)],
+  readEvents: (timeout) => [convertTimeout(timeout)],
+  drain: (timeout) => [convertTimeout(timeout)],
+  getCachedSnapshot: (...values) => [...values.slice(0, -1), convertTimeout(values.at(-1))],
   waitUntilFenced: (timeout) => [convertTimeout(timeout)],
   close: (timeout) => (timeout === undefined ? [] : [convertTimeout(timeout)]),
 };
@@ -119,7 +131,9 @@ function sendReply(reply) {
 
 async function callFunction(id, tx, message) {
   sendReply({ id, call: encodeValue(tx), message: encodeValue(message) });
-  if (await new Promise((resolve) => functionResolvers.set(id, resolve))) throw FUNCTION_ERROR;
+  const ending = await new Promise((resolve) => functionResolvers.set(id, resolve));
+  if (ending.has_failed) throw FUNCTION_ERROR;
+  return ending.result;
 }
 
 async function readPage(iterator) {
@@ -131,6 +145,11 @@ async function readPage(iterator) {
 function callMethod(request) {
   const target = objects[request.target];
   const method = request.method.replace(/_(.)/g, (_match, letter) => letter.toUpperCase());
+  if (target instanceof tillerkv.ActorHost && (method === "run" || method === "submit")) {
+    const [actorId, timeout, requestId, prefetch, record] = request.arguments;
+    const options = { requestId, prefetch, record, ...convertTimeout(timeout) };
+    return target.run(actorId, (tx) => callFunction(request.id, tx), options);
+  }
   if (method === "run" || method === "submit") {
     const [timeout, record] = request.arguments;
     return target.run((tx) => callFunction(request.id, tx), { record, ...convertTimeout(timeout) });
@@ -163,6 +182,6 @@ async function serveRequest(request) {
 
 for await (const line of createInterface({ input: process.stdin })) {
   const request = JSON.parse(line, decodeValue);
-  if ("has_failed" in request) functionResolvers.get(request.id)(request.has_failed);
+  if ("has_failed" in request) functionResolvers.get(request.id)(request);
   else void serveRequest(request);
 }
