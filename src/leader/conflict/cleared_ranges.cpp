@@ -15,13 +15,17 @@ constexpr std::size_t kIntervalOverheadBytes = 192;
 }  // namespace
 
 void ClearedRanges::add_range(std::string_view begin, std::string_view end, Version version) {
-  Layer& layer = select_layer(begin, end);
-  split_interval(layer, begin);
-  split_interval(layer, end);
-  for (auto entry = layer.lower_bound(begin); entry != layer.end() && entry->first < end;) {
-    entry = erase_interval(layer, entry);
+  Layer* layer = &layers_.front();
+  // Most ranges overlap no interval, and then need only this search.
+  auto next = layer->lower_bound(begin);
+  if ((next != layer->end() && next->first < end) || (next != layer->begin() && std::prev(next)->second->end > begin)) {
+    layer = &select_layer(begin, end);
+    split_interval(*layer, begin);
+    split_interval(*layer, end);
+    for (next = layer->lower_bound(begin); next != layer->end() && next->first < end;)
+      next = erase_interval(*layer, next);
   }
-  insert_interval(layer, intervals_.end(), {std::string(begin), std::string(end), version});
+  insert_interval(*layer, next, intervals_.end(), {std::string(begin), std::string(end), version});
   filter_.resize(kFilterSize);
   const std::optional<std::uint64_t> hash = hash_range({begin, end});
   (hash ? filter_[*hash % kFilterSize] : last_wide_version_) = version;
@@ -75,14 +79,15 @@ void ClearedRanges::split_interval(Layer& layer, std::string_view key) {
   const IntervalList::iterator interval = std::prev(next)->second;
   if (interval->end <= key) return;
   memory_bytes_ -= estimate_bytes(*interval);
-  insert_interval(layer, interval, {std::string(key), std::move(interval->end), interval->version});
+  insert_interval(layer, next, interval, {std::string(key), std::move(interval->end), interval->version});
   interval->end = key;
   memory_bytes_ += estimate_bytes(*interval);
 }
 
-void ClearedRanges::insert_interval(Layer& layer, IntervalList::iterator position, Interval interval) {
+void ClearedRanges::insert_interval(Layer& layer, Layer::iterator next, IntervalList::iterator position,
+                                    Interval interval) {
   const auto inserted = intervals_.insert(position, std::move(interval));
-  layer.emplace(inserted->begin, inserted);
+  layer.emplace_hint(next, inserted->begin, inserted);
   memory_bytes_ += estimate_bytes(*inserted);
 }
 

@@ -44,7 +44,8 @@ class ClearedRanges {
   Version search_layers(std::string_view key, Version snapshot_version) const;
   Layer& select_layer(std::string_view begin, std::string_view end);
   void split_interval(Layer& layer, std::string_view key);
-  void insert_interval(Layer& layer, IntervalList::iterator position, Interval interval);
+  // The interval precedes `next` in `layer`, and `position` in intervals_.
+  void insert_interval(Layer& layer, Layer::iterator next, IntervalList::iterator position, Interval interval);
   Layer::iterator erase_interval(Layer& layer, Layer::iterator entry);
   static std::size_t estimate_bytes(const Interval& interval);
 

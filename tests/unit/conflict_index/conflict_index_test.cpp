@@ -170,7 +170,9 @@ TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
     if (draw_integer(20'000) == 0) version += Version{1} << 33;
     const std::string mutations = draw_mutations();
     const Version previous_floor = index.get_floor();
-    index.add_writes(mutations, version);
+    std::vector<conflict::HashedWrite> hashed_writes;
+    if (transaction % 2 == 0) conflict::hash_writes(mutations, hashed_writes);
+    index.add_writes(mutations, version, hashed_writes);
     oracle.add_writes(mutations, version);
     advance_tasks(executor);
     ASSERT_LE(index.get_memory_bytes(), scenario.max_memory_bytes);
@@ -183,7 +185,13 @@ TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
     const Version age = draw_integer(Version{1} << draw_integer(draw_integer(10) == 0 ? 18 : 9));
     const Version snapshot_version = version - std::min(age, version - index.get_floor());
     const std::string reads = draw_reads();
-    if (const auto conflict = index.find_conflict(reads, snapshot_version)) {
+    std::vector<conflict::HashedRead> hashed_reads;
+    conflict::hash_reads(reads, snapshot_version, hashed_reads);
+    const bool is_provable = !index.has_backlog() && index.get_memory_bytes() > 0;
+    const bool is_proven = index.prove_reads_current(reads, hashed_reads, version);
+    const auto conflict = index.find_conflict(reads, snapshot_version);
+    ASSERT_EQ(is_proven, is_provable && !conflict) << transaction;
+    if (conflict) {
       ++conflict_count;
       ASSERT_GT(conflict->version, snapshot_version);
       ASSERT_TRUE(oracle.is_written(conflict->range, conflict->version, conflict->version)) << transaction;
