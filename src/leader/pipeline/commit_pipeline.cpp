@@ -143,8 +143,13 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   if (!pending.is_commit && try_handle_at_once(pending)) return;
   ++request_count_;
   const bool is_validation = !pending.is_commit && is_plain_validation(*pending.request);
-  if (waiting_count_ >= std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
-      waiting_bytes_ >= std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes)) {
+  const auto exceeds_limits = [this](std::size_t factor) {
+    return waiting_count_ >= factor * std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
+           waiting_bytes_ >= factor * std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes);
+  };
+  // A caller who must learn an outcome cannot give up, so new work is refused long before such a request.
+  if (exceeds_limits(1) &&
+      (exceeds_limits(2) || !(pending.request->kind == Request::GET_OUTCOME || pending.request->is_repeated))) {
     count_probe("leader_queue_full");
     return refuse_request(pending, kOverloadRetryDelay);
   }
@@ -152,10 +157,8 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   ++waiting_count_;
   waiting_bytes_ += pending.byte_count;
   if (is_validation) return read_checks_.hold_request(std::move(pending));
-  if (!activations_.try_hold_request(pending)) {
-    const bool fits_next_batch = waiting_bytes_ < options_.max_batch_bytes && count_available_bytes() > 0;
-    fair_queue_.add_request(std::move(pending), fits_next_batch);
-  }
+  const bool fits_next_batch = waiting_bytes_ < options_.max_batch_bytes;
+  if (!activations_.try_hold_request(pending)) fair_queue_.add_request(std::move(pending), fits_next_batch);
   schedule_batch();
 }
 
@@ -278,7 +281,7 @@ bool CommitPipeline::can_form_batch() const {
 }
 
 std::int64_t CommitPipeline::count_available_bytes() const {
-  const std::size_t limit = std::max(options_.max_batch_bytes, recently_committed_.get_sum());
+  const std::size_t limit = std::max(options_.max_batch_bytes / 2, recently_committed_.get_sum());
   return static_cast<std::int64_t>(limit) - static_cast<std::int64_t>(in_flight_bytes_);
 }
 

@@ -57,8 +57,8 @@ class CommitPipeline {
   void describe_pipeline(proto::NodeStatus& status) const;
 
  private:
-  // The log is congested if the bytes in flight exceed one full batch, and those that it commits in this time.
-  static constexpr Duration kCongestionDelay = 8ms;
+  // The log is congested if the bytes in flight exceed half a batch, and those that it commits in this time.
+  static constexpr Duration kCongestionDelay = 4ms;
 
   struct HeldReply {
     OriginId origin;

@@ -7,6 +7,7 @@ namespace {
 
 // About the nanoseconds of any decision.
 constexpr std::int64_t kMinCost = 256;
+constexpr std::int64_t kRepaymentDivisor = 8;
 constexpr std::size_t kMaxSharingCount = 256;
 
 }  // namespace
@@ -55,13 +56,15 @@ bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
     waits_for_time_ = true;
     return false;
   }
-  if (std::exchange(connection.last_batch_number, batch_number_) == batch_number_ && is_limited &&
-      available_bytes_ <= 0) {
+  const bool is_congested = is_limited && available_bytes_ <= 0;
+  if (std::exchange(connection.last_batch_number, batch_number_) == batch_number_ && is_congested) {
     count_probe("connection_waits_for_log");
     waits_for_log_ = true;
     return false;
   }
-  connection.balance = std::min<std::int64_t>(connection.balance, 0) + kTurnCost;
+  const bool is_slowed = is_congested && connection.balance < -kTurnCost;
+  connection.balance =
+      std::min<std::int64_t>(connection.balance, 0) + (is_slowed ? kTurnCost / kRepaymentDivisor : kTurnCost);
   while (connection.balance > 0 && connection.has_requests() && !is_early(connection.get_next_request())) {
     PendingRequest& pending = connection.requests[connection.released_count++];
     if (is_expensive(pending)) next_expensive_time_ = now_ + pending.write_work * 1ns * kExpensiveShareDivisor;

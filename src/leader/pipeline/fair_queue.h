@@ -19,7 +19,7 @@ namespace tillerkv {
 // a bounded share of the time. See journal/fair-queue.md.
 class FairQueue {
  public:
-  // Of one turn. A connection repays an excess in its next turns.
+  // Of one turn. A connection repays an excess in its next turns, and more slowly while the log is congested.
   static constexpr std::int64_t kTurnCost = 16 << 10;
   // The shard replicas take several times longer than the leader to apply such a request, and reads wait for that.
   static constexpr Duration kMinExpensiveWork = 2ms;
@@ -30,7 +30,7 @@ class FairQueue {
   // Released requests are appended to `output`.
   explicit FairQueue(std::deque<PendingRequest>& output) : output_(output) {}
 
-  // `fits_next_batch`: all waiting requests do, and the log is not congested. A small request then needs no turn.
+  // `fits_next_batch`: all waiting requests do. A small request then needs no turn.
   void add_request(PendingRequest&& pending, bool fits_next_batch) {
     const bool is_small = compute_cost(pending) < kTurnCost;
     if (is_small && pending.is_commit) record_small_commit(get_connection(pending));

@@ -74,6 +74,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .run_age_us = request.run_age_us(),
                    .call_timeout_ms = request.call_timeout_ms(),
                    .timeout_ms = request.timeout_ms(),
+                   .is_repeated = request.is_repeated(),
                    .read_groups = request.read_groups(),
                    .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
                    .ownership = is_lease_request(request.kind()) ? &request.ownership() : nullptr,

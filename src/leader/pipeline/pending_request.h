@@ -33,6 +33,7 @@ struct RequestView {
   std::uint32_t run_age_us = 0;
   std::uint32_t call_timeout_ms = 0;
   std::uint32_t timeout_ms = 0;
+  bool is_repeated = false;
   std::string_view read_groups;
   const proto::AdminRequest* admin = nullptr;          // Set for the kind ADMIN.
   const proto::OwnershipRequest* ownership = nullptr;  // Set if is_lease_request(kind).

@@ -130,5 +130,23 @@ TEST_F(RollbackTest, UndoneVersionAdvanceLeavesLaterHistoryExact) {
   EXPECT_EQ(execute_request(leader, validation), "success");
 }
 
+TEST_F(CommitPipelineTest, FullQueueRefusesNewCommitButNotRequestForOutcome) {
+  options.total_credit_count = 1;
+  TestLeader& leader = elect_leader();
+  std::uint64_t last_id = 0;
+  for (std::uint64_t sequence = 1; sequence <= 1025; ++sequence) {
+    last_id = leader.submit_request(make_request(Request::COMMIT, sequence));
+  }
+  Request resend = make_request(Request::COMMIT, 1024);
+  resend.set_is_repeated(true);
+  const std::uint64_t resend_id = leader.submit_request(resend);
+  const std::uint64_t query_id = leader.submit_request(make_request(Request::GET_OUTCOME, 1024));
+  scheduler.run_for(1s);
+
+  EXPECT_EQ(get_reply_name(leader, last_id), "overloaded");
+  EXPECT_EQ(get_reply_name(leader, resend_id), "success");
+  EXPECT_EQ(get_reply_name(leader, query_id), "success");
+}
+
 }  // namespace
 }  // namespace tillerkv
