@@ -40,3 +40,18 @@ A field needs version 4 if a server of 0.3.0 that ignores it, or passes it on, m
 
 The fields of imports, restores, archives and repairs were not part of this comparison.
 `simulator --cluster-version 3` runs random seeds with this release's rules for version 3. It contains no code of 0.3.0.
+
+## Rolling only from cluster version 4
+
+Four known issues needed a running server of 0.3.0, and 15 branches in servers and commands existed only for one. Release 0.5.0 rolls only from 0.4.0 at version 4, and deletes them.
+
+| Option for stored data of version 3 | Assessment |
+| --- | --- |
+| Raise `kMinClusterVersion` | Not built. `get_cluster_version` clamps to it, so a stored topology difference with an import would be read by the rules of version 4, as `corruption` |
+| Open it only with an option | Not built. The data of every release must open |
+| **The first leader raises it to 4** | A stopped cluster starts as before. A server of 0.3.0 that returns finds the higher version, and exits |
+
+A server cannot tell a stop of the whole cluster from a rolling upgrade by its disk, so it asks its `--tables` before it opens anything. The first answer at version 4 or later ends that check,
+so it delays a start only while no listed server answers and one hangs, by at most 2 s. A server that the check misses is safe too: every channel between servers refuses 0.3.0.
+
+Two checks of version 4 remain in the row store, because a lone server opens its rows before any leader has raised the version, and 0.3.0 must still read them then.

@@ -28,7 +28,7 @@ It now waits for the cluster's current version: `test_forced_promotion_keeps_row
 
 **Before `tillerkv upgrade` (open).** The same tester found that a leader of 0.3.0 ignores the writer's reports, so the command sees no writer and succeeds. At cluster version 3 a new leader does not know the writers either.
 The leader is the only process that both can reach, since a command has no access to the archive. Failing instead would fail every import into a cluster without an archive.
-`test_import_into_previous_release_waits_for_the_archive` is an expected failure.
+The commands now refuse such a cluster.
 
 Three other channels were considered, and not built. Reports as rows or outcomes would be four commits a second in an idle cluster, which the writer would archive and a rollback would leave behind.
 A session or lease of the writer needs the system rows, whose refill is one of the commands that wait. An option that names the archive protects nobody by default.

@@ -10,7 +10,7 @@
 
 The restores first took the topology of whichever address answered first, so a node of another cluster in `--addresses` failed 7 of a tester's 50 commands (model-labelled). They now name the connected cluster.
 
-**Test.** `HistoryTest.LeaderOfAnEarlierReleaseIsCheckedByTheTopology`. The tester's script passes for the writer and the prefix restore.
+**Test.** None remains: the commands now refuse such a leader. The tester's script passes for the writer and the prefix restore.
 In one run with real nodes of both releases, a writer and prefix restores accepted their own history through seven changes of the leader, with power losses and a `trust`.
 
 **Cost and limits.** One collection of the servers' status when a writer first meets such a leader, and for each check of a restore. A topology that lacks the last recovery election gives the earlier result.

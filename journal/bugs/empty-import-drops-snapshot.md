@@ -13,7 +13,7 @@ whether two replicas served each shard of the job. Otherwise, as in a refill, th
 
 **Cost.** A new field of the import job, from cluster version 4 on. The rebuild copies the replaced rows while their versions are retained.
 
-**Still open** (`RepeatedImportBeforeUpgradeTest.ExpectedFailureSnapshotSurvivesEmptyImportWithoutCopySources`). A publication before the upgrade, or while a shard has fewer than two working replicas, lacks that record.
+**Still open** (`EmptyImportTest.ExpectedFailureSnapshotSurvivesEmptyImportWithoutCopySources`). A publication while a shard has fewer than two working replicas lacks that record.
 Ignoring the record was tried: a shard that no replica held then stayed unreadable after its import, which is worse. `status` and `wait` then report the snapshot before its last replica is replaced.
 
 **Found in the review** by a model acting as tester, on real processes (model-labelled). With imports during rebuilds, 1 of 31 replaced disks still left a snapshot on one replica, against 5 of 30 before. None was lost, and the case was not traced.

@@ -27,6 +27,6 @@ left the shard unreadable for good (`WritesNoPartWhileRollbackIsPossible`).
 **Cost.** Each replica reads the log twice. Before a store's first scrub after the upgrade, an ordinary repair of a whole shard waits for one such read. Not measured.
 
 **Still open.** Replicas that still run 0.3.0 copy from the first that is upgraded. If its disk is lost during those copies, the shard stays unreadable
-(`SlowRefillTest.ExpectedFailureSurvivesLossOfRecoveredDiskDuringCopyByEarlierRelease`). Nothing can recover that state safely: the checksum covers the whole shard, and the copied part has
+(no longer possible, since no server runs beside 0.3.0). Nothing can recover that state safely: the checksum covers the whole shard, and the copied part has
 lost its published values, so the disks are the same whether or not the remainder lacks a row. Preventing it means that the first replica serves no copy until another is upgraded.
 The shard would then have one replica for longer, and a rolling upgrade that waits for a healthy cluster would never continue. That was not built.

@@ -25,6 +25,6 @@ The leader could replace the begun version. It must then refuse each reservation
 That needs a new field in the topology and a job name for each version. A mistake there serves the rows of one version as those of another, whereas the bug costs the creation of an empty cluster.
 
 A leader of 0.3.0 does not record who chose the version. Against such a cluster, a repetition or a later `--part` by this release's command is refused if the archive has grown, and names the `--version` to add.
-`test_restore_in_parts_into_previous_release_needs_no_version` is an expected failure. Such a cluster has the same state after a follower's part as after a plain restore's, so accepting
+Restores into 0.3.0 are now refused. Such a cluster has the same state after a follower's part as after a plain restore's, so accepting
 the command would bring this page's bug back. A mark in the random `skipped_count` could record the first command, but no later one could clear it.
 The same holds for a mark in a part's fingerprint, since a follower resumes the begun part. If the fingerprint depended on the kind of command instead, parts with and without `--version` would refuse each other. Neither was built.

@@ -42,4 +42,4 @@ The second option above differs: it has no committed record as evidence.
 
 `BindingsBeyondEpochGapBlockNoRecovery` reads `no_leader` without it. The Spin model does not contain this rule. At cluster version 3, a binding lacks the epoch, and
 still relies on the gap: a replica of 0.3.0 would replace the entry of an earlier election for the same disk, and so could lower that epoch. A model found that by reading (model-labelled).
-`BindingsHaveNoAdoptedEpochAtClusterVersion3` tests it.
+That rule was removed once no server ran beside 0.3.0.

@@ -40,11 +40,14 @@ Future<ClusterHistory> confirm_history(client::RawClient client) {
   request.set_needs_history(true);
   Result<proto::CommitReply> reply = co_await client.send_commit(std::move(request));
   if (!reply) co_return std::unexpected(std::move(reply.error()));
+  if (reply->history().epoch() == 0) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the leader runs release 0.3.0; use the commands of that release");
+  }
   Result<ClusterHistory> history = co_await identify_cluster(client.get_core());
   if (history) {
     history->version = reply->version();
     history->description = reply->history();
-    history->reply_epoch = reply->known_point().epoch();
   }
   co_return history;
 }
@@ -70,20 +73,6 @@ HistoryRelation compare_history(std::uint64_t instance_id, const HistoryPoint& p
   if (next != recoveries.end()) return has_adopted_point(*next, point) ? own : abandoned;
   // A page of the log can be ahead of its leader's replies.
   return epoch == point.epoch || (epoch > point.epoch && history.version >= point.version) ? own : abandoned;
-}
-
-Result<HistoryRelation> resolve_relation(std::uint64_t instance_id, const HistoryPoint& point, ClusterHistory history,
-                                         const TopologySource& fetch_topology) {
-  if (point.epoch != 0 && history.description.epoch() == 0) {
-    const proto::Topology topology = fetch_topology(history.cluster_id);
-    if (topology.index() == 0 || !are_instances_compatible(topology.instance_id(), history.instance_id)) {
-      return make_error(ErrorCode::unavailable,
-                        "the leader runs release 0.3.0, and no server has reported the cluster's recovery elections");
-    }
-    history.description.set_epoch(history.reply_epoch);
-    *history.description.mutable_recovery_points() = topology.recovery_points();
-  }
-  return compare_history(instance_id, point, history);
 }
 
 std::string_view describe_relation(HistoryRelation relation) {

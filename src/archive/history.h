@@ -11,16 +11,16 @@ namespace tillerkv {
 struct ClusterHistory {
   std::string cluster_id;
   std::uint64_t instance_id = 0;
-  Version version = 0;                    // As RawClient::confirm_version.
-  proto::HistoryDescription description;  // Empty from a leader of release 0.3.0.
-  std::uint64_t reply_epoch = 0;          // Of the reply's commit point, which every release reports.
+  Version version = 0;  // As RawClient::confirm_version.
+  proto::HistoryDescription description;
 
   HistoryPoint get_point() const;
   // The cluster's Unix time, or this machine's if the leader has reported none.
   std::uint64_t get_clock_time_ms() const;
 };
 
-// All fields come from the connections of `client`, which reach only one cluster.
+// All fields come from the connections of `client`, which reach only one cluster. Fails if the leader runs release
+// 0.3.0, which describes no history.
 Future<ClusterHistory> confirm_history(client::RawClient client);
 
 enum class HistoryRelation : std::uint8_t {
@@ -32,12 +32,6 @@ enum class HistoryRelation : std::uint8_t {
 
 // `history` must have been confirmed after `point` was read.
 HistoryRelation compare_history(std::uint64_t instance_id, const HistoryPoint& point, const ClusterHistory& history);
-// Blocks, and returns the newest topology that the servers of `cluster_id` report, or an empty one.
-using TopologySource = std::function<proto::Topology(const std::string& cluster_id)>;
-// As compare_history. If `point` has an epoch and the leader runs release 0.3.0, the recovery elections come from
-// `fetch_topology`, and its failure gives `unavailable`.
-Result<HistoryRelation> resolve_relation(std::uint64_t instance_id, const HistoryPoint& point, ClusterHistory history,
-                                         const TopologySource& fetch_topology);
 // Returns a phrase that follows "the backup is".
 std::string_view describe_relation(HistoryRelation relation);
 

@@ -69,11 +69,13 @@ Result<ImportResult> run_importer(PartImporter& importer, const ImportSource& so
 Result<ImportResult> import_part(const Database& database, const ImportPlan& plan, const ImportSource& source,
                                  const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
-  const Result<Version> estimated_version = limit_estimated_version(client, plan.estimated_source_version);
-  RETURN_IF_ERROR(estimated_version);
-  if (const Version version = std::max(plan.source_version, *estimated_version); version != 0) {
-    RETURN_IF_ERROR(advance_version(client, version));
+  const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client));
+  RETURN_IF_ERROR(imports);
+  if (!imports->records_published_parts()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the cluster runs an earlier release below cluster version 4; use the commands of that release");
   }
+  if (plan.source_version != 0) RETURN_IF_ERROR(advance_version(client, plan.source_version));
   PartImporter importer(database, plan, options.request_timeout);
   Result<ImportResult> result = run_importer(importer, source, options);
   std::ignore = blocking::wait_for(importer.close_importer());

@@ -23,8 +23,7 @@ struct ImportPlan {
   std::vector<std::string> sample_keys;
   std::uint64_t sampled_bytes = 0;                         // 0 only if there is no row.
   std::optional<proto::CursorCondition> cursor_condition;  // Of every step, in a standby cluster.
-  Version source_version = 0;            // At which another cluster had the rows. See advance_version.
-  Version estimated_source_version = 0;  // For the rows without one. See limit_estimated_version.
+  Version source_version = 0;  // At which another cluster had the rows. See advance_version.
   // As in proto::ImportJob.
   proto::ImportJob::Kind kind = proto::ImportJob::FILE_IMPORT;
   std::uint64_t backup_id = 0;

@@ -76,7 +76,7 @@ Future<PublishedInput> find_published_input(JobClient& client, proto::ImportJob 
     if (make_published_part_key(state->job(), other) == key) input.part = describe_published_part(state->job(), other);
   }
   // A cluster refuses reads during a full restore.
-  if (!state->records_published_parts() || job.end() > kSystemKeyBegin) co_return input;
+  if (job.end() > kSystemKeyBegin) co_return input;
   // While the records are lost, only a refill proceeds, and only if the leader's list of jobs replaces them.
   if (!input.part && overlaps_lost_range(*state, get_prefix_range(std::string(kPublishedPartPrefix))) &&
       overlaps_lost_range(*state, get_job_range(job))) {

@@ -2,7 +2,6 @@
 
 #include "common/restore_state.h"
 #include "common/result.h"
-#include "import/job_client.h"
 #include "protocol/validation.h"
 #include "runtime/blocking.h"
 
@@ -33,14 +32,6 @@ Result<void> advance_version(const client::RawClient& client, Version source_ver
   step.set_backup_version(draw_target_version(source_version));
   RETURN_IF_ERROR(blocking::wait_for(client.send_commit(std::move(request))));
   return {};
-}
-
-Result<Version> limit_estimated_version(const client::RawClient& client, Version estimated_version) {
-  if (estimated_version <= kMaxUnrestoredVersion) return estimated_version;
-  const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client));
-  RETURN_IF_ERROR(imports);
-  const bool has_cluster_version_4 = imports->records_published_parts();
-  return has_cluster_version_4 ? estimated_version : kMaxUnrestoredVersion;
 }
 
 }  // namespace tillerkv

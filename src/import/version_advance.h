@@ -9,8 +9,4 @@ namespace tillerkv {
 // cluster, they also skip those that it will issue next.
 Result<void> advance_version(const client::RawClient& client, Version source_version);
 
-// Returns the source_version for keys that may hold versions up to `estimated_version`. Before cluster version 4, a
-// cluster cannot refuse the versions that it has skipped, so no estimate may move it past its restored copies.
-Result<Version> limit_estimated_version(const client::RawClient& client, Version estimated_version);
-
 }  // namespace tillerkv

@@ -4,9 +4,9 @@
 #include "common/test_hooks.h"
 #include "protocol/client_frame.h"
 #include "protocol/cluster_id.h"
+#include "protocol/cluster_version.h"
 #include "protocol/commit_encoding.h"
 #include "protocol/conversions.h"
-#include "protocol/release.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -176,6 +176,9 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   }
   if (is_client_ && hello.has_refusal() && context_->get_instance_id() == 0) {
     return std::unexpected(decode_error(hello.refusal()));
+  }
+  if (!is_client_ && hello.max_cluster_version() == kMinClusterVersion) {
+    return std::unexpected(make_rolling_upgrade_refusal(hello.address()));
   }
   RETURN_IF_ERROR(accept_instance(hello.instance_id()));
   // The point is evidence only within one cluster instance, so the client must present it again.

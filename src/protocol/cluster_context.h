@@ -78,16 +78,11 @@ class ClusterContext {
   std::uint64_t get_topology_index() const;
   void advance_topology_index(std::uint64_t index);
 
-  // The generation in the durable WitnessRecord of this table server.
-  std::uint64_t get_witnessed_log_generation() const { return witnessed_log_generation_; }
-  void set_witnessed_log_generation(std::uint64_t generation) { witnessed_log_generation_ = generation; }
-
   ClusterSize get_size() const { return size_.load(std::memory_order_relaxed); }
   void set_size(ClusterSize size) { size_.store(size, std::memory_order_relaxed); }
 
  private:
   alignas(sizeof(ClusterSize)) std::atomic<ClusterSize> size_;
-  std::atomic<std::uint64_t> witnessed_log_generation_ = 0;
   std::atomic<std::uint64_t> instance_id_ = 0;
   std::atomic<bool> is_superseded_ = false;
   std::atomic<bool> has_fork_ = false;

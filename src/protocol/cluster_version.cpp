@@ -22,4 +22,12 @@ void require_cluster_version(const proto::Topology& topology, std::string_view s
   std::_Exit(kInvalidInputExitCode);
 }
 
+Error make_rolling_upgrade_refusal(std::string_view address) {
+  return format_error(
+      ErrorCode::invalid_argument,
+      "the server at {} runs an earlier release below cluster version {}. Upgrade the cluster to "
+      "release 0.4.0 and run `tillerkv upgrade` first, or stop all servers before you start this release",
+      address, kClusterVersion4);
+}
+
 }  // namespace tillerkv

@@ -38,5 +38,7 @@ inline ClusterVersion get_cluster_version(const proto::Topology& topology) {
 Result<void> validate_cluster_version(std::uint64_t version, std::string_view subject);
 // Ends the process instead, with the exit code for invalid input. `topology` must come from the server's own cluster.
 void require_cluster_version(const proto::Topology& topology, std::string_view subject);
+// Returns the refusal to run beside the server at `address`, which names the required steps.
+Error make_rolling_upgrade_refusal(std::string_view address);
 
 }  // namespace tillerkv

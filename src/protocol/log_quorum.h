@@ -64,9 +64,4 @@ class LogQuorum {
   absl::InlinedVector<Members, 2> configurations_;
 };
 
-// The table servers other than the log members are witnesses: each stores the newest Topology.log_generation that it
-// knows. A recovery election of release 0.3.0 proceeds with most of them, so below cluster version 4 a change of the
-// members ends only once half of them have stored it, unless there are fewer witnesses than this.
-inline constexpr int kMinAwaitedWitnessCount = 5;
-
 }  // namespace tillerkv

@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "common/bytes.h"
-#include "protocol/cluster_version.h"
 #include "protocol/operations.h"
 
 namespace tillerkv {
@@ -72,7 +71,6 @@ proto::PublishedPart describe_published_part(const proto::ImportJob& job, const 
 
 std::string encode_published_parts(const proto::Topology& topology, Version& recorded_version) {
   std::string mutations;
-  if (get_cluster_version(topology) < kClusterVersion4) return mutations;
   // Published jobs are in the order of their versions, and all others have the version 0.
   for (const proto::ImportJob& job : topology.imports()) {
     if (job.version() <= recorded_version) continue;
@@ -98,7 +96,6 @@ std::string encode_published_parts(const proto::Topology& topology, Version& rec
 
 std::string encode_staged_parts(const proto::Topology& topology, std::set<std::uint64_t>& recorded_job_ids) {
   std::string mutations;
-  if (get_cluster_version(topology) < kClusterVersion4) return mutations;
   for (const proto::ImportJob& job : topology.imports()) {
     if (!is_job_active(job)) recorded_job_ids.erase(job.id());
     if (!is_job_active(job) || recorded_job_ids.contains(job.id()) || !are_all_parts_staged(job)) continue;

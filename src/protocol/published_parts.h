@@ -1,5 +1,5 @@
 // The system rows that record the published parts of imports, so that no repetition applies one twice. Backups and
-// standby clusters carry them. Only the leader writes them, from cluster version 4 on, and any client may read them.
+// standby clusters carry them. Only the leader writes them, and any client may read them.
 //
 //   Key                                              Value
 //   ---                                              -----

@@ -10,9 +10,10 @@ namespace tillerkv {
 // The formats and rules that all servers of a cluster use. Releases 0.1.0 and 0.2.0 count as 1 and 2.
 using ClusterVersion = std::uint32_t;
 
-// The lowest that this release runs at. It opens data of lower ones, after a stop of the whole cluster.
+// That of release 0.3.0, and of all stored data without a version. Such data opens after a stop of the whole cluster,
+// and its first leader raises it to kClusterVersion4. Raising this constant would misread the stored records.
 inline constexpr ClusterVersion kMinClusterVersion = 3;
-// That of release 0.4.0. Its records have the layout of version 3.
+// That of release 0.4.0, and the lowest at which this release runs beside another. Its records have the layout of 3.
 inline constexpr ClusterVersion kClusterVersion4 = 4;
 // That of release 0.5.0.
 inline constexpr ClusterVersion kClusterVersion5 = 5;

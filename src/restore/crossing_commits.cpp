@@ -99,11 +99,11 @@ Result<Version> search_live_log(const client::RawClient& client, const KeyRange&
 
 }  // namespace
 
-Result<void> find_crossing_commits(const client::RawClient& client, const TopologySource& fetch_topology,
-                                   const ArchiveReader& archive, const KeyRange& range, CrossingCommits& commits) {
+Result<void> find_crossing_commits(const client::RawClient& client, const ArchiveReader& archive, const KeyRange& range,
+                                   CrossingCommits& commits) {
   const Result<Version> version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(version);
-  const Result<HistoryRelation> relation = compare_backup(client, fetch_topology, archive.get_summary());
+  const Result<HistoryRelation> relation = compare_backup(client, archive.get_summary());
   RETURN_IF_ERROR(relation);
   if (*relation != HistoryRelation::own) {
     commits.uncertainty = fmt::format("the backup is {}", describe_relation(*relation));

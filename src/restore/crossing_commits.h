@@ -28,7 +28,7 @@ struct CrossingCommits {
 };
 
 // Continues the search for the crossing commits of `range` through the cluster's current version.
-Result<void> find_crossing_commits(const client::RawClient& client, const TopologySource& fetch_topology,
-                                   const ArchiveReader& archive, const KeyRange& range, CrossingCommits& commits);
+Result<void> find_crossing_commits(const client::RawClient& client, const ArchiveReader& archive, const KeyRange& range,
+                                   CrossingCommits& commits);
 
 }  // namespace tillerkv

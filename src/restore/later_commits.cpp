@@ -29,13 +29,12 @@ std::optional<LogInterval> find_next_interval(const ArchiveSummary& summary, Ver
 
 }  // namespace
 
-Result<HistoryRelation> compare_backup(const client::RawClient& client, const TopologySource& fetch_topology,
-                                       const ArchiveSummary& summary) {
+Result<HistoryRelation> compare_backup(const client::RawClient& client, const ArchiveSummary& summary) {
   const Result<ClusterHistory> history = blocking::wait_for(confirm_history(client));
   RETURN_IF_ERROR(history);
   // A backup of an early release has no instance ID, and only the name of its cluster.
   if (!are_cluster_ids_compatible(summary.cluster_id, history->cluster_id)) return HistoryRelation::other_cluster;
-  return resolve_relation(summary.instance_id, summary.history_point, *history, fetch_topology);
+  return compare_history(summary.instance_id, summary.history_point, *history);
 }
 
 Result<std::vector<LogInterval>> read_later_commits(const client::RawClient& client, const ArchiveReader& archive,

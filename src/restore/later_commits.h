@@ -16,8 +16,7 @@ struct CommitSources {
 };
 
 // Returns how the backup relates to the present history of the cluster of `client`.
-Result<HistoryRelation> compare_backup(const client::RawClient& client, const TopologySource& fetch_topology,
-                                       const ArchiveSummary& summary);
+Result<HistoryRelation> compare_backup(const client::RawClient& client, const ArchiveSummary& summary);
 
 // Reads `versions` in ascending order, and returns the intervals that neither source holds. Requires
 // HistoryRelation::own.

@@ -101,22 +101,20 @@ Result<void> check_missing_versions(const RestoredRange& restored, bool allows_g
 }
 
 // With HistoryRelation::unknown, every later version counts as missing.
-Result<HistoryRelation> check_backup_history(const client::RawClient& client, const TopologySource& fetch_topology,
-                                             const ArchiveSummary& summary) {
-  Result<HistoryRelation> relation = compare_backup(client, fetch_topology, summary);
+Result<HistoryRelation> check_backup_history(const client::RawClient& client, const ArchiveSummary& summary) {
+  Result<HistoryRelation> relation = compare_backup(client, summary);
   if (!relation || *relation == HistoryRelation::own || *relation == HistoryRelation::unknown) return relation;
   return make_error(ErrorCode::invalid_argument, "backup {:016x} of {} is {}; to load its rows, use --prefix",
                     summary.backup_id, quote_key(summary.cluster_id), describe_relation(*relation));
 }
 
-Result<void> plan_range(const client::RawClient& client, const TopologySource& fetch_topology,
-                        const ArchiveReader& archive, bool allows_gaps, const TransferOptions& options,
-                        RangePlan& plan) {
+Result<void> plan_range(const client::RawClient& client, const ArchiveReader& archive, bool allows_gaps,
+                        const TransferOptions& options, RangePlan& plan) {
   const Version backup_version = plan.restored.result.backup_version;
   const Result<Version> live_version = blocking::wait_for(client.confirm_version());
   RETURN_IF_ERROR(live_version);
   plan.live_version = *live_version;
-  const Result<HistoryRelation> relation = check_backup_history(client, fetch_topology, archive.get_summary());
+  const Result<HistoryRelation> relation = check_backup_history(client, archive.get_summary());
   RETURN_IF_ERROR(relation);
   if (*relation == HistoryRelation::own) {
     RETURN_IF_ERROR(read_later_mutations(client, archive, *live_version, plan));
@@ -181,9 +179,8 @@ Result<std::string> find_lost_shard_job_name(const client::RawClient& client) {
   return get_lost_shard_job_name(exact->job().id() > other->job().id());
 }
 
-Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const TopologySource& fetch_topology,
-                                                       const ArchiveReader& archive, bool allows_gaps,
-                                                       const TransferOptions& options) {
+Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const ArchiveReader& archive,
+                                                       bool allows_gaps, const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
   // This query needs the admin role, unlike the import of a range without system rows.
   const Result<RestoreState> state = read_restore_state(client);
@@ -194,7 +191,7 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
   }
   const Result<proto::ImportReply> imports = blocking::wait_for(query_imports(client));
   RETURN_IF_ERROR(imports);
-  RETURN_IF_ERROR(check_backup_history(client, fetch_topology, archive.get_summary()));
+  RETURN_IF_ERROR(check_backup_history(client, archive.get_summary()));
   std::vector<RangePlan> plans;
   std::vector<KeyRange> lacked_ranges;
   RETURN_IF_ERROR(retry_without_missing_files(archive, [&] -> Result<void> {
@@ -209,7 +206,7 @@ Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database,
           continue;
         }
         plans.push_back({.restored = {.range = part.range, .result = {.backup_version = *part.version}}});
-        RETURN_IF_ERROR(plan_range(client, fetch_topology, archive, allows_gaps, options, plans.back()));
+        RETURN_IF_ERROR(plan_range(client, archive, allows_gaps, options, plans.back()));
       }
     }
     return {};

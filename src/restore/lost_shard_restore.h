@@ -21,8 +21,7 @@ Result<std::string> find_lost_shard_job_name(const client::RawClient& client);
 // Imports each lost range as it was when it was lost. Unless `allows_gaps`, it changes nothing if versions are missing
 // for any range. Missing versions of system rows always fail. It fails with range_lost after the other imports if the
 // backup lacks a range.
-Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const TopologySource& fetch_topology,
-                                                       const ArchiveReader& archive, bool allows_gaps,
-                                                       const TransferOptions& options);
+Result<std::vector<RestoredRange>> restore_lost_shards(const Database& database, const ArchiveReader& archive,
+                                                       bool allows_gaps, const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -133,9 +133,9 @@ Result<Version> confirm_equal_rows(const Database& database, const PrefixRestore
 
 }  // namespace
 
-Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const TopologySource& fetch_topology,
-                                              const KeyRange& range, const ArchiveReader& archive,
-                                              Version backup_version, const TransferOptions& options) {
+Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const KeyRange& range,
+                                              const ArchiveReader& archive, Version backup_version,
+                                              const TransferOptions& options) {
   const std::string& prefix = range.begin;
   if (prefix.empty() || prefix >= kSystemKeyBegin || prefix.size() > kMaxKeyBytes) {
     return make_error(ErrorCode::invalid_argument, "prefix {} must have 1 to {} bytes and not start with byte 0xff",
@@ -143,8 +143,7 @@ Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const To
   }
   Result<PrefixRestorePlan> plan = compare_rows(database, range, archive, backup_version, std::nullopt, options);
   RETURN_IF_ERROR(plan);
-  RETURN_IF_ERROR(find_crossing_commits({database, options.request_timeout}, fetch_topology, archive, range,
-                                        plan->crossing_commits));
+  RETURN_IF_ERROR(find_crossing_commits({database, options.request_timeout}, archive, range, plan->crossing_commits));
   return plan;
 }
 
@@ -172,15 +171,14 @@ std::optional<Version> find_restored_version(const proto::ImportJob& job, const 
   return list_intact_partitions(archive, range, version) ? std::optional(version) : std::nullopt;
 }
 
-Result<RestoreResult> restore_prefix(const Database& database, const TopologySource& fetch_topology,
-                                     PrefixRestorePlan& plan, const ArchiveReader& archive, bool is_forced,
-                                     const TransferOptions& options) {
+Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan& plan, const ArchiveReader& archive,
+                                     bool is_forced, const TransferOptions& options) {
   const client::RawClient client(database, options.request_timeout);
   const std::uint64_t backup_id = archive.get_summary().backup_id;
   RETURN_IF_ERROR(advance_version(client, plan.backup_version));
   const KeyRange& range = plan.range;
   const auto check_reservation = [&] -> Result<void> {
-    RETURN_IF_ERROR(find_crossing_commits(client, fetch_topology, archive, range, plan.crossing_commits));
+    RETURN_IF_ERROR(find_crossing_commits(client, archive, range, plan.crossing_commits));
     return is_forced ? Result<void>() : check_crossing_commits(plan);
   };
   const ImportPlan import{.job_name = derive_job_name(proto::ImportJob::PREFIX_RESTORE, range),

@@ -33,9 +33,9 @@ struct PrefixRestorePlan {
 };
 
 // Checks the backup's rows in `range`, and reads the cluster's rows and later commits. Changes nothing.
-Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const TopologySource& fetch_topology,
-                                              const KeyRange& range, const ArchiveReader& archive,
-                                              Version backup_version, const TransferOptions& options);
+Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const KeyRange& range,
+                                              const ArchiveReader& archive, Version backup_version,
+                                              const TransferOptions& options);
 
 // Fails if the plan changes rows, and may undo a part of a commit.
 Result<void> check_crossing_commits(const PrefixRestorePlan& plan);
@@ -46,8 +46,7 @@ std::optional<Version> find_restored_version(const proto::ImportJob& job, const 
 // Moves the cluster's version above the backup's, then replaces the rows in one commit. It first extends
 // plan.crossing_commits through the reservation of the prefix, and repeats check_crossing_commits unless `is_forced`.
 // A plan without changes fails with `conflict` if the rows differ by now.
-Result<RestoreResult> restore_prefix(const Database& database, const TopologySource& fetch_topology,
-                                     PrefixRestorePlan& plan, const ArchiveReader& archive, bool is_forced,
-                                     const TransferOptions& options);
+Result<RestoreResult> restore_prefix(const Database& database, PrefixRestorePlan& plan, const ArchiveReader& archive,
+                                     bool is_forced, const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include "archive/history.h"
 #include "archive/manifest.h"
 #include "common/bytes.h"
 #include "common/test_hooks.h"
@@ -268,12 +267,7 @@ Result<RestoreState> read_restore_state(const client::RawClient& client) {
 }
 
 Result<void> reserve_cluster(const Database& database, std::uint64_t backup_id, Duration timeout) {
-  // This is refused if a restore has just begun.
-  const Result<ClusterHistory> history =
-      blocking::wait_for(confirm_history({database, std::min(timeout, kEmptinessReadTimeout)}));
-  RETURN_IF_ERROR(history);
-  // A leader of release 0.3.0 would accept no other version afterwards.
-  if (history->description.epoch() != 0) RETURN_IF_ERROR(begin_restore(database, backup_id, {}, timeout));
+  RETURN_IF_ERROR(begin_restore(database, backup_id, {}, timeout));
   return {};
 }
 

@@ -3,12 +3,12 @@
 import json
 import os
 import pathlib
-import resource
 import signal
 import subprocess
+import tarfile
 
-import pytest
 from archive_support import run_offline, scan_backup, start_archiver, wait_for_version
+import tillerkv
 from local_cluster import start_cluster, wait_until
 from process_support import BINARY, TIMEOUT_SECONDS, find_base_port
 from test_rolling_upgrade import replace_binary, run_load
@@ -55,7 +55,7 @@ def test_previous_clients_work_through_rollback_and_upgrade(tmp_path):
                     replace_binary(cluster, half, binary)
                     write_rows()
             subprocess.run([BINARY, *cluster.build_command("upgrade")[1:]], check=True, timeout=TIMEOUT_SECONDS)
-            wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the new cluster version")
+            wait_until(lambda: cluster.get_status()["cluster_version"] == 5, "the new cluster version")
             write_rows()
             replace_binary(cluster, [cluster.get_leader()], BINARY)
             write_rows()
@@ -67,70 +67,54 @@ def test_previous_clients_work_through_rollback_and_upgrade(tmp_path):
         assert "is_damaged=true" not in table.log_path.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="its leader does not record who chose the version")
-def test_restore_in_parts_into_previous_release_needs_no_version(tmp_path):
-    archive_path = tmp_path / "archive"
-
-    def restore_part(part):
-        command = [BINARY, *target.build_command("restore", archive_path, "--part", part)[1:]]
-        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-
-    with (
-        start_cluster(BINARY, tmp_path / "source", ["--base-port", find_base_port()]) as source,
-        start_cluster(PREVIOUS_BINARY, tmp_path / "target", ["--base-port", find_base_port()]) as target,
-        start_archiver(source, archive_path),
-    ):
-        assert restore_part("0/2").returncode == 0
-        output = subprocess.check_output(source.build_command("set", "later", ""), timeout=TIMEOUT_SECONDS)
-        wait_for_version(archive_path, json.loads(output)["version"])
-        if (process := restore_part("1/2")).returncode != 0:
-            raise ChildProcessError(process.stderr)
-
-
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="its leader ignores the reports of writers")
-def test_import_into_previous_release_waits_for_the_archive(tmp_path):
+def test_commands_load_rows_into_previous_release(tmp_path):
     archive_path, input_path = tmp_path / "archive", tmp_path / "rows"
-    input_path.write_text(json.dumps({"key": "p/row", "value": os.urandom(250_000).hex()}))
-    with start_cluster(PREVIOUS_BINARY, tmp_path / "cluster", ["--base-port", find_base_port()]) as cluster:
-        cluster.binary = BINARY
-        with start_archiver(cluster, archive_path) as writer:
-            # The limit lets the writer store the log, and no file of the imported rows.
-            resource.prlimit(writer.pid, resource.RLIMIT_FSIZE, (200_000, 200_000))
-            command = cluster.build_command("import", "--prefix", "p/", input_path, "--timeout", 10)
-            if subprocess.run(command, timeout=TIMEOUT_SECONDS).returncode == 0:
-                raise LookupError("the archive lacks the imported rows")
+    input_path.write_text(json.dumps({"key": "p/row", "value": "imported"}))
 
+    def run_command(cluster, *arguments):
+        return json.loads(subprocess.check_output(cluster.build_command(*arguments), timeout=TIMEOUT_SECONDS))
 
-# Not strict: an election during the loss of the shard lets the reload succeed.
-@pytest.mark.xfail(strict=False, raises=ChildProcessError, reason="its leader requires the lost cursor's version")
-def test_standby_of_previous_release_reloads_its_system_rows(tmp_path, monkeypatch):
-    monkeypatch.syspath_prepend(pathlib.Path(__file__).parents[1] / "operations")
-    from test_lost_shard_restore import lose_shard, start_follower, wait_until_replayed
-
-    archive_path, arguments = tmp_path / "archive", ["--tables", 6]
     with (
-        start_cluster(BINARY, tmp_path / "source", ["--base-port", find_base_port()]) as source,
-        start_cluster(PREVIOUS_BINARY, tmp_path / "standby", ["--base-port", find_base_port(), *arguments]) as standby,
-        start_archiver(source, archive_path),
+        start_cluster(PREVIOUS_BINARY, tmp_path / "source", ["--base-port", find_base_port()]) as source,
+        start_cluster(PREVIOUS_BINARY, tmp_path / "target", ["--base-port", find_base_port()]) as target,
     ):
-        standby.binary = BINARY
-        with start_follower(source, standby, archive_path):
-            wait_until_replayed(source, standby)
-        lose_shard(standby)
-        command = standby.build_command("restore", archive_path, "--follow")
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as follower:
-            try:
-                report = next(line for line in follower.stderr if "may have moved" in line or "replaying" in line)
-            finally:
-                follower.kill()
-    if "may have moved" in report:
-        raise ChildProcessError(report)
+        source.binary = target.binary = BINARY
+        with start_archiver(source, archive_path):
+            assert run_command(source, "import", "--prefix", "p/", input_path)["is_archived"]
+            run_command(target, "restore", archive_path, "--part", "0/2")
+            wait_for_version(archive_path, run_command(source, "set", "later", "")["version"])
+            run_command(target, "restore", archive_path, "--part", "1/2")
+        with tillerkv.connect(target.addresses) as db:
+            assert db.snapshot().get_range(b"", b"\xff") == [(b"p/row", b"imported")]
 
 
-def test_unmarked_file_keeps_previous_release_below_restored_clusters(tmp_path):
-    input_path = tmp_path / "rows"
-    input_path.write_text(json.dumps({"key": r"p/\x00\x02\x11\x12\x13\x14\x15\x16", "value": ""}))
-    with start_cluster(PREVIOUS_BINARY, tmp_path / "cluster", ["--base-port", find_base_port()]) as cluster:
-        cluster.binary = BINARY
-        command = cluster.build_command("import", "--prefix", "p/", input_path)
-        assert 1 << 41 < json.loads(subprocess.check_output(command, timeout=TIMEOUT_SECONDS))["version"] < 1 << 42
+def test_rolling_upgrade_below_cluster_version_4_is_refused_before_any_write(tmp_path):
+    def read_files():
+        return {path: path.read_bytes() for path in (tmp_path / "cluster/table-0").rglob("*") if path.is_file()}
+
+    # The previous release keeps the data of release 0.3.0 at cluster version 3.
+    with tarfile.open(pathlib.Path(__file__).with_name("6a666fef.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    arguments = ["--nodes", 2, "--base-port", find_base_port(), f"--table-arg=--marker-dir={tmp_path}"]
+    with start_cluster(PREVIOUS_BINARY, tmp_path / "cluster", arguments) as cluster:
+        assert cluster.wait_until_healthy()["cluster_version"] == 3
+        servers = [cluster.tables[0], cluster.nodes[0]]
+        for server in servers:
+            server.stop_process(signal.SIGTERM)
+        files = read_files()
+        assert files
+        for server in servers:
+            result = subprocess.run([BINARY, *server.argv[1:]], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+            assert result.returncode == 2 and "run `tillerkv upgrade` first" in result.stderr
+        assert read_files() == files
+
+        for server in servers:
+            server.start_if_stopped()
+        cluster.wait_until_healthy()
+        subprocess.run(cluster.build_command("upgrade"), check=True, timeout=TIMEOUT_SECONDS)
+        wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "cluster version 4")
+        for server in servers:
+            server.stop_process(signal.SIGTERM)
+            server.argv[0] = str(BINARY)
+            server.start_if_stopped()
+            cluster.wait_until_healthy(needs_history=False)

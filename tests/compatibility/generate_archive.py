@@ -139,9 +139,13 @@ def write_data(binary, directory):
 
 
 def filter_member(member):
-    """Omits the files that describe the processes and the machine."""
+    """Omits the files that describe the processes and the machine, and the reserved space."""
     path = pathlib.PurePath(member.name)
-    if path.name in ("processes.json", "LOG") or (path.suffix == ".log" and path.parent.name == "cluster"):
+    if (
+        path.name in ("processes.json", "LOG")
+        or "reserve" in path.name
+        or (path.suffix == ".log" and path.parent.name == "cluster")
+    ):
         return None
     member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
     return member

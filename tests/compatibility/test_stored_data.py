@@ -83,7 +83,8 @@ def test_data_directory_opens_and_reopens(expected, tmp_path):
 def test_cluster_version_can_be_raised(expected, tmp_path):
     base_port = find_base_port()
     with open_cluster(tmp_path, base_port) as cluster:
-        assert cluster.wait_until_healthy()["cluster_version"] == 3
+        cluster.wait_until_healthy()
+        wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "cluster version 4")
         subprocess.run(cluster.build_command("upgrade"), check=True, timeout=120)
         for table in cluster.tables:
             table.stop_process()

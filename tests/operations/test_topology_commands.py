@@ -7,15 +7,12 @@ import socket
 import threading
 import time
 
-import pytest
 from local_cluster import wait_until
 from monitoring_support import get_metrics, wait_for_readiness
 from process_support import TIMEOUT_SECONDS
 from test_health import get_table_status, run_command, run_extra_table, write_row
 
 FRAME_HEADER_BYTES = 4
-# The tags of NodeStatus.topology_commit_index, which release 0.3.0 omits, and of an unknown field.
-COMMIT_INDEX_TAG, UNKNOWN_TAG = b"\xb0\x04", b"\xf8\x7f"
 
 
 def connect_socket(address):
@@ -131,8 +128,7 @@ def test_drain_takes_no_admin_sequence_from_node_without_leader(start_cluster):
     assert not any(b"table-0" in request for request in requests)
 
 
-@pytest.mark.parametrize("has_commit_index", [True, False])
-def test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology(start_cluster, has_commit_index):
+def test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology(start_cluster):
     cluster = start_cluster_without_move_target(start_cluster)
     leader_address = cluster.wait_until_healthy()["leader"]["address"]
     with record_connections(leader_address) as (address, requests):
@@ -146,10 +142,6 @@ def test_earlier_requests_do_not_supersede_drain_through_node_with_old_topology(
         while not is_status_complete(old_status):
             assert (data := connection.recv(65536)), "the node closed the connection before it sent a status"
             old_status += data
-    if not has_commit_index:
-        before_tag, tag, after_tag = old_status.rpartition(COMMIT_INDEX_TAG)
-        assert tag
-        old_status = before_tag + UNKNOWN_TAG + after_tag
     for _ in range(3):
         assert run_command(cluster, "drain", "table-0", "--cancel").returncode == 0
     dropped_requests = []

@@ -21,7 +21,6 @@ add_test(NAME simulation_zone_seeds COMMAND simulator --zones --count ${zone_see
 math(EXPR control_seed_count "${seed_count} / 5")
 add_test(NAME simulation_actor_seeds COMMAND simulator --actors --count ${control_seed_count})
 add_test(NAME simulation_wrong_suspicion_seeds COMMAND simulator --wrong-suspicions --count ${control_seed_count})
-add_test(NAME simulation_cluster_version_3_seeds COMMAND simulator --cluster-version 3 --count ${control_seed_count})
 add_test(NAME simulation_cluster_version_4_seeds COMMAND simulator --cluster-version 4 --count ${control_seed_count})
 # Two processes have different addresses and hash seeds, and they run different seeds before the compared ones.
 add_test(NAME simulation_replay COMMAND bash -c "

@@ -200,7 +200,7 @@ int main(int argc, char** argv) {
   app.add_flag("--recovery", options.focus.has_recovery, "Restore or promote a second cluster in every seed");
   app.add_flag("--wrong-suspicions", options.focus.has_wrong_suspicions, "Bound the suspicion timeout in every seed");
   app.add_option("--cluster-version", options.focus.cluster_version, "The cluster version of every seed")
-      ->check(CLI::Range(kMinClusterVersion, get_max_cluster_version()))
+      ->check(CLI::Range(kClusterVersion4, get_max_cluster_version()))
       ->capture_default_str();
   app.add_flag("-v,--verbose", options.verbosity, "Print faults and log messages; twice: every frame too");
   app.add_flag("--probes", options.prints_probes, "Print how often each rare branch and fault occurred");

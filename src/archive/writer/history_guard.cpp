@@ -10,11 +10,6 @@ void HistoryGuard::reset_point(std::uint64_t instance_id, const HistoryPoint& po
   point_ = point;
 }
 
-void HistoryGuard::set_topology_source(std::function<proto::Topology()> fetch_topology) {
-  const std::lock_guard lock(mutex_);
-  fetch_topology_ = std::move(fetch_topology);
-}
-
 HistoryPoint HistoryGuard::get_point() const {
   const std::lock_guard lock(mutex_);
   return point_;
@@ -33,13 +28,11 @@ Result<void> HistoryGuard::accept_history(const HistoryPoint& point, const Clust
   const HistoryPoint confirmed = history.get_point();
   // Records may have arrived during the request. Only the reply of an earlier leader need not contain them.
   const HistoryPoint compared = point_.epoch != 0 && confirmed.epoch >= point_.epoch ? point_ : point;
-  const Result<HistoryRelation> relation = resolve_relation(
-      instance_id_, compared, history, [this](const std::string& /*cluster_id*/) { return fetch_topology_(); });
-  RETURN_IF_ERROR(relation);
-  if (*relation != HistoryRelation::own) {
+  const HistoryRelation relation = compare_history(instance_id_, compared, history);
+  if (relation != HistoryRelation::own) {
     return make_error(ErrorCode::wrong_cluster,
                       "{} holds version {} {}; the cluster {} is at version {}; choose a new location", location_,
-                      compared.version, describe_relation(*relation), quote_key(history.cluster_id), history.version);
+                      compared.version, describe_relation(relation), quote_key(history.cluster_id), history.version);
   }
   const Version version = std::max(point_.version, confirmed.version);
   // Concurrent calls end in any order.

@@ -14,8 +14,6 @@ class HistoryGuard {
 
   // Sets the history that the target holds.
   void reset_point(std::uint64_t instance_id, const HistoryPoint& point);
-  // Needed if a leader can run release 0.3.0. `fetch_topology` queries only the writer's cluster.
-  void set_topology_source(std::function<proto::Topology()> fetch_topology);
   // Covers everything that has passed the guard.
   HistoryPoint get_point() const;
 
@@ -33,7 +31,6 @@ class HistoryGuard {
   mutable std::mutex mutex_;
   std::uint64_t instance_id_ = 0;
   HistoryPoint point_;
-  std::function<proto::Topology()> fetch_topology_ = [] { return proto::Topology(); };
 };
 
 }  // namespace tillerkv

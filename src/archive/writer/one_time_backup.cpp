@@ -59,7 +59,6 @@ Result<TransferTotals> write_one_time_backup(const BackupSource& source, Target&
   manifest.set_instance_id(history->instance_id);
   encode_history_point(history->get_point(), manifest);
   HistoryGuard guard(target.get_location());
-  guard.set_topology_source(source.fetch_topology);
   guard.reset_point(history->instance_id, history->get_point());
   std::mutex mutex;
   TransferTotals totals;

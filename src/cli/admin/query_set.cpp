@@ -57,6 +57,10 @@ void QuerySet::run_queries() {
   completion.wait();
 }
 
+void QuerySet::cancel_queries() {
+  pending_count_ -= peers_.remove_if([](const Peer& peer) { return peer.handler != nullptr; });
+}
+
 void QuerySet::forget_cluster() {
   loop_.post([this] {
     peers_.clear();

@@ -44,6 +44,8 @@ class QuerySet {
   void add_query(Query query, Handler handler);
   // Blocks until the handler of every added query has returned.
   void run_queries();
+  // For a handler: ends the other pending queries without calling theirs.
+  void cancel_queries();
   // Closes the connections, and lets the next reply decide which cluster is queried, within the constructor's
   // `cluster_id`.
   void forget_cluster();

@@ -46,23 +46,6 @@ Result<std::uint64_t> query_commit_index(const std::string& cluster_id, const st
   return reply->known_point().index();
 }
 
-// Succeeds if `sequence` is the leader's next admin_sequence for `server`, or for the cluster if that is null. A leader
-// checks that number before it rejects an invalid request, and replies only once a quorum has confirmed its lease.
-Result<void> confirm_sequence(const std::string& cluster_id, const std::string& address, const proto::Server* server,
-                              std::uint64_t sequence) {
-  proto::AdminRequest admin;
-  if (server) {
-    admin.mutable_replace_log()->set_old_name(server->name());
-    admin.mutable_replace_log()->set_new_name(server->name());
-  } else {
-    admin.set_resize_log(0);
-  }
-  const auto reply = send_admin_request(cluster_id, address, admin, sequence);
-  RETURN_IF_ERROR(reply);
-  const Error error = decode_error(reply->error());
-  return error.code == ErrorCode::invalid_argument ? Result<void>() : std::unexpected(error);
-}
-
 // Returns the index of a committed record at which the request has taken effect. Fails with `aborted` if another
 // request has followed an unresolved attempt, because a repetition could undo it.
 Result<std::uint64_t> send_request(const std::string& address, const proto::AdminRequest& admin,
@@ -78,16 +61,14 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
   }
   const std::string& cluster_id = status->peer.cluster_id();
   // With an older topology, earlier requests would later pass for ones that have superseded this one.
-  if (node.topology_commit_index() != 0) {
-    if (attempts.start_index == 0) {
-      const Result<std::uint64_t> index = query_commit_index(cluster_id, address);
-      RETURN_IF_ERROR(index);
-      attempts.start_index = *index;
-    }
-    if (node.topology_commit_index() < attempts.start_index) {
-      return make_error(ErrorCode::unavailable, "node {} knows the topology at log index {}, expected at least {}",
-                        address, node.topology_commit_index(), attempts.start_index);
-    }
+  if (attempts.start_index == 0) {
+    const Result<std::uint64_t> index = query_commit_index(cluster_id, address);
+    RETURN_IF_ERROR(index);
+    attempts.start_index = *index;
+  }
+  if (node.topology_commit_index() < attempts.start_index) {
+    return make_error(ErrorCode::unavailable, "node {} knows the topology at log index {}, expected at least {}",
+                      address, node.topology_commit_index(), attempts.start_index);
   }
   const proto::Server* server = find_server(
       node.topology(), admin.has_maintenance() ? find_first_named_server(node.topology(), server_name) : server_name);
@@ -98,10 +79,6 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
                                  1;
   if (attempts.unresolved_sequence != 0 && sequence > attempts.unresolved_sequence + 1) {
     return make_error(ErrorCode::aborted, "a later request for {} has superseded this one", server_name);
-  }
-  // Release 0.3.0 does not report how current its topology is.
-  if (node.topology_commit_index() == 0 && has_sequence && attempts.unresolved_sequence == 0) {
-    RETURN_IF_ERROR(confirm_sequence(cluster_id, address, server, sequence));
   }
   const Result<proto::CommitReply> reply = send_admin_request(cluster_id, address, admin, sequence);
   if (!reply || decode_error(reply->error()).code != ErrorCode::conflict) {

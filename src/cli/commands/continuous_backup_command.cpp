@@ -100,7 +100,6 @@ class ArchiveCommand {
     const Result<Version> version = client.confirm_version().wait();
     RETURN_IF_ERROR(version);
     RETURN_IF_ERROR(check_backup_role(client, *version));
-    writer.get_history_guard().set_topology_source(source->fetch_topology);
     const Result<bool> is_known = has_known_archive(client, target_);
     RETURN_IF_ERROR(is_known);
     identity_.expects_archive = *is_known && !arguments_.allows_new_archive;

@@ -48,6 +48,7 @@ Result<ExitCode> run_node(const CLI::App& command, NodeArguments arguments, bool
   RETURN_IF_ERROR(commit_point_hash);
   arguments.options.commit_point_hash = std::move(*commit_point_hash);
   if (print_config_if_requested(command, is_json)) return ExitCode::success;
+  RETURN_IF_ERROR(check_rolling_upgrade(arguments.server));
   const auto host = create_server_host(arguments.server);
   if (!host) return std::unexpected(host.error());
   arguments.options.cluster_id = arguments.server.cluster_id;

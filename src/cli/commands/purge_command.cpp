@@ -9,7 +9,6 @@
 #include "cli/support/client_options.h"
 #include "client/raw_client.h"
 #include "import/job_client.h"
-#include "protocol/cluster_version.h"
 #include "table/client/purge_progress.h"
 
 namespace tillerkv::cli {
@@ -125,11 +124,6 @@ Result<ExitCode> run_purge(const PurgeArguments& arguments, bool is_json) {
       }
     } else if (state.topology.index() > known_topology->index()) {
       known_topology = state.topology;
-    }
-    if (arguments.ends_snapshots && state.topology.index() != 0 &&
-        get_cluster_version(state.topology) < kClusterVersion4) {
-      return make_error(ErrorCode::invalid_argument, "--end-snapshots needs cluster version {}; run `tillerkv upgrade`",
-                        kClusterVersion4);
     }
     progress.allow_revocation(arguments.ends_snapshots && revocation.check_revocation());
     const Result<std::string> round = run_round(state, progress);

@@ -1,7 +1,5 @@
 #include "archive/manifest.h"
 #include "archive/timestamps.h"
-#include "cli/admin/cluster_state.h"
-#include "cli/admin/query_set.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/transfer_options.h"
 #include "cli/restore/prefix_preview.h"
@@ -13,8 +11,6 @@
 
 namespace tillerkv::cli {
 namespace {
-
-constexpr Duration kStatusTimeout = 2s;
 
 struct RestoreArguments {
   TransferArguments transfer;
@@ -105,15 +101,14 @@ class RestoreCommand {
     const Result<Version> version = select_version();
     RETURN_IF_ERROR(version);
     Result<PrefixRestorePlan> plan =
-        plan_prefix_restore(database, fetch_topology_, arguments_.get_range(), archive_, *version, options_);
+        plan_prefix_restore(database, arguments_.get_range(), archive_, *version, options_);
     RETURN_IF_ERROR(plan);
     print_preview(*plan);
     print_crossing_commits(plan->crossing_commits);
     if (!arguments_.is_forced) RETURN_IF_ERROR(check_crossing_commits(*plan));
     if (!arguments_.is_confirmed) RETURN_IF_ERROR(ask_for_confirmation(*plan));
     const std::uint64_t printed_count = plan->crossing_commits.commit_count;
-    const Result<RestoreResult> result =
-        restore_prefix(database, fetch_topology_, *plan, archive_, arguments_.is_forced, options_);
+    const Result<RestoreResult> result = restore_prefix(database, *plan, archive_, arguments_.is_forced, options_);
     print_crossing_commits(plan->crossing_commits, printed_count);
     RETURN_IF_ERROR(result);
     const Result<ArchiveCoverage> coverage = wait_for_archives(database, plan->range, result->version, options_);
@@ -130,7 +125,7 @@ class RestoreCommand {
 
   Result<void> run_lost_shard_restore(const Database& database) const {
     const Result<std::vector<RestoredRange>> ranges =
-        restore_lost_shards(database, fetch_topology_, archive_, arguments_.is_forced, options_);
+        restore_lost_shards(database, archive_, arguments_.is_forced, options_);
     RETURN_IF_ERROR(ranges);
     // Without a lost range, this may be the repetition of a command that was interrupted during that wait.
     const Result<Version> version = ranges->empty()
@@ -189,11 +184,6 @@ class RestoreCommand {
   bool is_json_;
   Instant start_time_;
   TransferOptions options_ = get_transfer_options(arguments_.transfer);
-  TopologySource fetch_topology_ = [addresses =
-                                        arguments_.transfer.client.node_addresses](const std::string& cluster_id) {
-    QuerySet queries(cluster_id, kStatusTimeout);
-    return collect_cluster_state(queries, {.node_addresses = addresses}).topology;
-  };
 };
 
 Result<ExitCode> run_follower(const RestoreArguments& arguments, bool is_json) {

@@ -2,12 +2,14 @@
 
 #include <sys/resource.h>
 
+#include "cli/admin/query_set.h"
 #include "cli/commands/metrics_endpoint.h"
 #include "cli/support/config_file.h"
 #include "cli/support/memory_holder.h"
 #include "cli/support/process.h"
 #include "common/detached_thread.h"
 #include "common/logging.h"
+#include "protocol/cluster_version.h"
 #include "runtime/address.h"
 #include "runtime/connector.h"
 
@@ -15,6 +17,8 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr Duration kShutdownTimeout = 8s;
+// A server that this check misses is harmless: release 0.3.0 is refused by each channel, and 0.4.0 supports version 4.
+constexpr Duration kUpgradeCheckTimeout = 2s;
 
 HostOptions get_host_options(const ServerArguments& arguments) {
   return {.listen_address = arguments.listen_address,
@@ -82,6 +86,24 @@ Result<std::string> prepare_server(const ServerArguments& arguments) {
     LOG_WARNING("{}; peers will notice a crash later", started.error().message);
   }
   return text;
+}
+
+Result<void> check_rolling_upgrade(const ServerArguments& arguments) {
+  Result<void> result;
+  QuerySet queries(arguments.cluster_id, kUpgradeCheckTimeout);
+  for (const std::string& address : arguments.table_addresses) {
+    queries.add_query(make_log_status_query(address), [&](const Result<QueryReply>& reply) {
+      if (!reply || reply->message.log_status().topology().index() == 0) return;
+      if (get_cluster_version(reply->message.log_status().topology()) >= kClusterVersion4) {
+        result = {};
+        queries.cancel_queries();
+      } else if (reply->peer.max_cluster_version() < kClusterVersion5) {
+        result = std::unexpected(make_rolling_upgrade_refusal(address));
+      }
+    });
+  }
+  queries.run_queries();
+  return result;
 }
 
 Result<std::unique_ptr<PosixHost>> create_server_host(const ServerArguments& arguments) {

@@ -26,6 +26,9 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
 const std::string& get_advertised_address(const ServerArguments& arguments);
 // Prepares the process and its logging, and returns the address at which other processes reach the server.
 Result<std::string> prepare_server(const ServerArguments& arguments);
+// Fails if a server in --tables runs an earlier release, and none is at cluster version 4 or later. It writes nothing.
+// Requires prepare_server.
+Result<void> check_rolling_upgrade(const ServerArguments& arguments);
 // Requires prepare_server.
 Result<std::unique_ptr<PosixHost>> create_server_host(const ServerArguments& arguments);
 // Starts `host`, prints a line that says so, and blocks until SIGINT or SIGTERM. From then on, the process ends after

@@ -138,6 +138,7 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
     RETURN_IF_ERROR(log_location.check_log_follows_move());
   }
   if (print_config_if_requested(command, is_json)) return ExitCode::success;
+  RETURN_IF_ERROR(check_rolling_upgrade(arguments.server));
 
   Result<Descriptor> data_lock = lock_directory(arguments.data_directory);
   RETURN_IF_ERROR(data_lock);

@@ -185,8 +185,7 @@ Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, Str
   RETURN_IF_ERROR(summary);
   sampler.finish_sample();
   plan.fingerprint = summary->fingerprint;
-  plan.source_version = summary->max_snapshot_version;
-  plan.estimated_source_version = summary->max_estimated_version;
+  plan.source_version = std::max(summary->max_snapshot_version, summary->max_estimated_version);
   return ImportSource{plan.sampled_bytes,
                       [files, expected = *summary](Transfer& transfer, const SortedRunSink& sink) -> Result<void> {
                         Result<InputSummary> actual = files.read_sorted_runs(transfer, sink);

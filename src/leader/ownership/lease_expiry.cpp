@@ -77,9 +77,8 @@ double LeaseExpiry::compute_median_clock_rate() const {
 
 void LeaseExpiry::list_silent_lease(const LeaseTable::Lease& lease, const Countdown& countdown, Instant now) {
   const Duration ttl = get_ttl(lease);
-  const Duration successor_duration = are_renewals_resent_ && !countdown.is_renewed
-                                          ? countdown.successor_duration + countdown.counted_duration
-                                          : Duration::zero();
+  const Duration successor_duration =
+      !countdown.is_renewed ? countdown.successor_duration + countdown.counted_duration : Duration::zero();
   const bool is_silent = countdown.has_missed_renewals(ttl) || countdown.inherited_duration > Duration::zero() ||
                          successor_duration >= kResendDuration;
   if (!is_silent || silent_leases_.leases_size() >= kMaxSilentLeaseCount) return;

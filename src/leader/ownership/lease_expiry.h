@@ -15,9 +15,8 @@ namespace tillerkv {
 // Decides when one leader proposes the end of an owner lease (O7). No safety depends on it.
 class LeaseExpiry {
  public:
-  // `start_time` is when the leader began to serve. `are_renewals_resent`: every node has RecentRenewals.
-  LeaseExpiry(const LeaseTable& leases, Instant start_time, bool are_renewals_resent = true)
-      : leases_(leases), start_time_(start_time), are_renewals_resent_(are_renewals_resent) {}
+  // `start_time` is when the leader began to serve.
+  LeaseExpiry(const LeaseTable& leases, Instant start_time) : leases_(leases), start_time_(start_time) {}
 
   // Call before any other method, with the last get_silent_leases of the previous leader that this node has received.
   void inherit_silent_leases(const proto::SilentLeases& silent_leases);
@@ -52,7 +51,6 @@ class LeaseExpiry {
 
   const LeaseTable& leases_;
   const Instant start_time_;
-  const bool are_renewals_resent_;
   absl::flat_hash_map<std::uint64_t, Countdown> countdowns_;  // By token.
   std::optional<Instant> deferred_begin_;                     // Of the steps that preceded the table's load.
   std::deque<std::uint64_t> expired_ids_;

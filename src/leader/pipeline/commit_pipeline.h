@@ -132,8 +132,7 @@ class CommitPipeline {
   std::size_t loaded_request_count_ = 0;              // The next one is taken after this many requests.
   std::vector<PendingRequest> lease_table_requests_;  // They wait for lease_loader_.
   LeaseLoader lease_loader_;
-  LeaseExpiry lease_expiry_{resolver_.get_leases(), loop_.get_time(),
-                            resolver_.get_last_replayed().cluster_version >= kClusterVersion4};
+  LeaseExpiry lease_expiry_{resolver_.get_leases(), loop_.get_time()};
   Reservations reservations_{queue_, options_.reservation_delay_budget};
   std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
   ReadCheckQueue read_checks_{loop_, resolver_, options_,

@@ -80,7 +80,6 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       save_timer_(loop.create_timer([this] { save_commit_point(); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
-  identity_.context->set_witnessed_log_generation(state_.witness_record().log_generation());
   if (has_saved_divergence_) identity_.context->record_divergence(state_.divergence_reason());
   report_undecided_records();
   tick_timer_->start(kTickInterval);
@@ -693,7 +692,6 @@ void LogReplica::witness_log_generation(std::uint64_t generation, std::uint64_t 
   record.set_log_generation(generation);
   record.set_epoch(epoch);
   save_state();
-  disk_.wait_until_durable([this, generation] { identity_.context->set_witnessed_log_generation(generation); });
 }
 
 void LogReplica::update_lag() {

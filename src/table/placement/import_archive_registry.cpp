@@ -50,7 +50,6 @@ std::map<ArchiveRegistry::WriterKey, proto::ArchiveReport> ArchiveRegistry::list
 }
 
 std::optional<proto::Topology> ArchiveRegistry::plan_topology(const proto::Topology& topology, Instant now) const {
-  if (get_cluster_version(topology) < kClusterVersion4) return std::nullopt;
   std::vector<std::uint64_t> archive_ids;
   std::vector<std::uint64_t> writer_ids;
   std::vector<std::uint64_t> hashes(topology.archive_location_hashes().begin(),

@@ -215,7 +215,7 @@ Result<void> publish_job(const ClusterView& view, const Request& request, proto:
   }
   count_probe("import_published");
   job.set_shard_totals(request.shard_totals());
-  job.set_has_copy_sources(get_cluster_version(next) >= kClusterVersion4 && has_copy_sources(view, get_job_range(job)));
+  job.set_has_copy_sources(has_copy_sources(view, get_job_range(job)));
   end_job(proto::ImportJob::PUBLISHED, job, next);
   return {};
 }
@@ -291,7 +291,7 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
       reply.set_refill_version(std::max(reply.refill_version(), other.version()));
     }
   }
-  reply.set_records_published_parts(get_cluster_version(topology) >= kClusterVersion4);
+  reply.set_records_published_parts(true);
   const proto::ImportJob* job = find_requested_job(topology, request);
   reply.set_may_record_other_job(may_record_other_job(topology, job));
   if (request.job().name().empty() && !request.has_archive_report() && has_lost_system_rows(topology)) {

@@ -8,7 +8,6 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
-#include "protocol/cluster_version.h"
 #include "protocol/failure_domains.h"
 #include "protocol/log_quorum.h"
 #include "table/placement/name_list.h"
@@ -241,25 +240,9 @@ void enter_joint_topology(const ClusterView& view, proto::Topology& next) {
   next.mutable_log_incoming()->Swap(next.mutable_log_learners());
 }
 
-// Only the recovery elections of release 0.3.0 rely on this.
-bool is_generation_witnessed(const ClusterView& view) {
-  const proto::Topology& topology = *view.topology;
-  if (get_cluster_version(topology) >= kClusterVersion4) return true;
-  int witness_count = 0;
-  int informed_count = 0;
-  for (const proto::Server& server : topology.servers()) {
-    if (contains_name(topology.log_members(), server.name()) && !contains_name(topology.log_incoming(), server.name()))
-      continue;
-    const auto& status = view.get_server(server.name()).status;
-    ++witness_count;
-    informed_count += status && status->witnessed_log_generation() == topology.log_generation();
-  }
-  return witness_count < kMinAwaitedWitnessCount || 2 * informed_count >= witness_count;
-}
-
 void leave_joint_topology(const ClusterView& view, proto::Topology& next) {
   NameList members = list_final_members(next);
-  if (!has_current_majority(view, members) || !is_generation_witnessed(view)) return;
+  if (!has_current_majority(view, members)) return;
   count_probe("log_member_removed");
   LOG_INFO("the log members are now {}", fmt::join(members, ", "));
   next.mutable_log_members()->Swap(&members);

@@ -198,9 +198,7 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
     plan_disk_binding(view, next, *server);
     server->set_outage_ms(view.get_server(server->name()).recorded_outage_ms);
     server->set_log_outage_ms(view.get_server(server->name()).recorded_log_outage_ms);
-    if (get_cluster_version(next) >= kClusterVersion4) {
-      server->set_unapplied_log_bytes(view.get_server(server->name()).unapplied_log_bytes);
-    }
+    server->set_unapplied_log_bytes(view.get_server(server->name()).unapplied_log_bytes);
     // Only an open connection proves an address: the log replicas may still report an earlier one.
     if (const ServerView& state = view.get_server(server->name()); state.is_connected && state.unbound_disk_id == 0) {
       if (state.address != server->address()) count_probe("server_address_changed");

@@ -56,6 +56,12 @@ std::string TableManager::get_throttle_reason() const {
 void TableManager::send_snapshot() {
   snapshot_timer_->start(options_.planning_interval);
   archives_.discount_pause(loop_.get_time());
+  if (log_.can_change_topology() && get_cluster_version(*log_.get_topology()) < kClusterVersion4) {
+    LOG_INFO("raising the cluster version of the stored data to {}", kClusterVersion4);
+    proto::Topology topology = *log_.get_topology();
+    topology.set_cluster_version(kClusterVersion4);
+    log_.append_topology(std::move(topology));
+  }
   if (log_.can_change_topology()) {
     committed_topology_ = log_.get_topology();
   } else {
@@ -163,10 +169,7 @@ Result<void> TableManager::execute_import_step(const proto::ImportRequest& reque
 
 Result<void> TableManager::append_restore_state(proto::RestoreState state) {
   if (state.is_complete() && state.first_version() == 0) state.set_first_version(log_.get_commit_point().version);
-  return change_topology([&](proto::Topology& next) {
-    if (get_cluster_version(next) < kClusterVersion4) state.clear_skipped_version_bounds();
-    return apply_restore_state(std::move(state), next);
-  });
+  return change_topology([&](proto::Topology& next) { return apply_restore_state(std::move(state), next); });
 }
 
 Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {

@@ -1,6 +1,5 @@
 #include "table/shard/shard_purge.h"
 
-#include "protocol/cluster_version.h"
 #include "protocol/conversions.h"
 
 namespace tillerkv {
@@ -50,9 +49,8 @@ proto::PurgeReply advance_shard_purge(ShardState& state, const std::string& serv
   proto::PurgeReply reply;
   reply.set_gc_watermark(state.retention.get_gc_watermark());
   const Result<void> result = purge_files(state, server_name, {request.begin(), request.end()}, request.version());
-  const TopologyPtr topology = state.view.get_value()->layout.topology;
   const bool needs_gc = !result && result.error().code == ErrorCode::conflict;
-  if (needs_gc && request.revokes_pins() && topology && get_cluster_version(*topology) >= kClusterVersion4) {
+  if (needs_gc && request.revokes_pins()) {
     state.retention.revoke_expired_pins("it delayed a purge", now);
   }
   if (!result) encode_error(result.error(), *reply.mutable_error());

@@ -103,7 +103,6 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   if (state_.revocation_count > view->revocation_count) return std::nullopt;
   status.set_flushed_index(flushed_index);
   status.set_trim_index(trim_index);
-  status.set_witnessed_log_generation(context_->get_witnessed_log_generation());
   status.set_is_claiming_repair(was_claiming_repair);
   state_.retention.describe_watermarks(status);
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);

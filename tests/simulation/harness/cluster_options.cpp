@@ -169,7 +169,7 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
     options.workload.imports_per_second = 50;
   }
   if (random.draw_bool(0.05)) {
-    options.table_count = options.log_member_count + kMinAwaitedWitnessCount + 1;
+    options.table_count = options.log_member_count + 6;
     options.node.store.absent_server_delay = options.node.store.recovery_delay;
   }
   options.spare_table_count = options.table_count < 7 ? 1 : 0;

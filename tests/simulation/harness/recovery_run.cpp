@@ -290,7 +290,7 @@ class RecoveryRun {
     const KeyRange range = get_stock_range(random_.draw_index(kPrefixCount));
     RETURN_IF_ERROR(abort_jobs(database, options));
     if (!list_lost_ranges(source_.get_monitor().get_topology()).empty()) {
-      RETURN_IF_ERROR(restore_lost_shards(database, {}, **archive, /*allows_gaps=*/false, options));
+      RETURN_IF_ERROR(restore_lost_shards(database, **archive, /*allows_gaps=*/false, options));
       count_probe("recovery_shard_refilled");
       return {};
     }
@@ -345,9 +345,9 @@ class RecoveryRun {
                                 const TransferOptions& options) {
     const Version version = random_.draw_element(archiver_.draw_versions(/*allows_partial=*/false));
     RETURN_IF_ERROR(archive.refresh_summary());
-    Result<PrefixRestorePlan> plan = plan_prefix_restore(database, {}, range, archive, version, options);
+    Result<PrefixRestorePlan> plan = plan_prefix_restore(database, range, archive, version, options);
     RETURN_IF_ERROR(plan);
-    const Result<RestoreResult> result = restore_prefix(database, {}, *plan, archive, /*is_forced=*/true, options);
+    const Result<RestoreResult> result = restore_prefix(database, *plan, archive, /*is_forced=*/true, options);
     RETURN_IF_ERROR(result);
     count_probe("recovery_prefix_restored");
     return result->version;

@@ -47,6 +47,29 @@ TEST_F(ClusterUpgradeTest, RefusesUnsupportedVersionAbsentTableServerAndLowerVer
   EXPECT_EQ(get_result_name(upgrade_cluster(kMinClusterVersion)), "invalid_argument");
 }
 
+TEST_F(ClusterUpgradeTest, RefusesServerThatSupportsOnlyVersion3) {
+  struct Peer : ConnectionHandler {
+    void handle_frame(std::string_view payload) override { received_bytes += payload; }
+    void handle_close(const Error& /*error*/) override {}
+
+    std::string received_bytes;
+  };
+  start_cluster();
+  for (const ClusterVersion version : {kMinClusterVersion, kClusterVersion4}) {
+    SimulatedHost host(get_network(), "peer:1");
+    Peer peer;
+    const std::unique_ptr<Connection> connection = host.create_loop("peer").connect(get_table(0).address, Service::log);
+    connection->set_handler(peer);
+    proto::Message message;
+    message.mutable_hello()->set_cluster_id(std::string(kClusterId));
+    message.mutable_hello()->set_address(host.get_address());
+    message.mutable_hello()->set_max_cluster_version(version);
+    connection->send_frame(message);
+    run_for(100ms);
+    EXPECT_EQ(peer.received_bytes.contains("run `tillerkv upgrade` first"), version == kMinClusterVersion);
+  }
+}
+
 // The parameter is the number of log members that receive the record before the leader dies.
 class InterruptedUpgradeTest : public ClusterUpgradeTest, public testing::WithParamInterface<int> {};
 

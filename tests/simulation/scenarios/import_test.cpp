@@ -347,7 +347,7 @@ class RepeatedImportTest : public ImportTest, public testing::WithParamInterface
  protected:
   void SetUp() override {
     ClusterOptions options = get_default_options();
-    options.cluster_version = cluster_version_;
+    options.cluster_version = kClusterVersion4;
     options.table.log.retention_bytes = std::size_t{1} << 30;
     start_cluster(options, /*has_workload=*/false);
     database_ = connect_client(get_follower());
@@ -394,8 +394,6 @@ class RepeatedImportTest : public ImportTest, public testing::WithParamInterface
     expect_second_import();
     return wait_for(snapshot.get(format_key(0)));
   }
-
-  ClusterVersion cluster_version_ = kClusterVersion4;
 };
 
 TEST_P(RepeatedImportTest, SnapshotBetweenTwoImportsSurvivesReplacedDisks) {
@@ -418,18 +416,32 @@ TEST_P(RepeatedImportTest, SecondImportCompletesShardThatNoReplicaHolds) {
 
 INSTANTIATE_TEST_SUITE_P(HasRow, RepeatedImportTest, testing::Bool());
 
-class RepeatedImportBeforeUpgradeTest : public RepeatedImportTest {
- protected:
-  RepeatedImportBeforeUpgradeTest() { cluster_version_ = kMinClusterVersion; }
-};
+class EmptyImportTest : public RepeatedImportTest {};
 
 // Known issue: the publication lacks has_copy_sources, so it completes the empty shard without its earlier versions.
-TEST_P(RepeatedImportBeforeUpgradeTest, ExpectedFailureSnapshotSurvivesEmptyImportWithoutCopySources) {
-  const auto value = read_snapshot_after_replacing_disks();
+TEST_P(EmptyImportTest, ExpectedFailureSnapshotSurvivesEmptyImportWithoutCopySources) {
+  const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+  begin_import("second", /*replaces_rows=*/true);
+  intercept_frames(FrameAction::hold,
+                   [](const SimulatedFrame& frame) { return frame.get_type() == proto::Message::kCopyRequest; });
+  for (const int index : {1, 2}) {
+    get_cluster().kill_process(get_table(index));
+    get_table(index).rows = {};
+    get_cluster().start_process(get_table(index));
+    run_for(2s);
+  }
+  finish_import(/*has_row=*/false);
+  release_frames();
+  run_for(10s);
+  EXPECT_EQ(require_value(wait_for(snapshot.get(format_key(0)))), "imported");
+  get_cluster().replace_disk(get_table(0), {});
+  get_cluster().start_process(get_table(0));
+  run_for(10s);
+  const auto value = wait_for(snapshot.get(format_key(0)));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(value)), "transaction_too_old");
 }
 
-INSTANTIATE_TEST_SUITE_P(HasRow, RepeatedImportBeforeUpgradeTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(HasRow, EmptyImportTest, testing::Values(false));
 
 TEST_F(ImportTest, ContinuesWithoutSlowReplicaWhichThenCopiesPublishedRows) {
   begin_parts(3, 1);

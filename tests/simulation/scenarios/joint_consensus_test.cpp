@@ -22,25 +22,20 @@ class JointConsensusTest : public IdentityTest {
                30s);
   }
 
-  // The log grows from tables 0 to 2 to tables 0 to 4. Cluster version 3 keeps it joint while most witnesses are down,
-  // and later versions until the next planning.
+  // The log grows from tables 0 to 2 to tables 0 to 4. It stays joint until the next planning.
   void start_joint_topology(ClusterVersion cluster_version) {
     ClusterOptions options = get_default_options();
     options.table_count = 8;
     options.table.shard.version_retention = 2s;
     options.table.shard.pin_duration = 1s;
     options.cluster_version = cluster_version;
-    if (cluster_version != kMinClusterVersion) options.node.store.management.planning_interval = 1s;
+    options.node.store.management.planning_interval = 1s;
     start_cluster(options, /*has_workload=*/false);
     write_item("first");
     kill_tables({5, 6, 7});
     run_for(1s);
     request_log_size(5);
-    if (cluster_version == kMinClusterVersion) {
-      run_for(3s);
-    } else {
-      wait_until([&] { return get_topology().is_log_joint(); });
-    }
+    wait_until([&] { return get_topology().is_log_joint(); });
     ASSERT_TRUE(get_topology().is_log_joint());
   }
 
@@ -49,16 +44,14 @@ class JointConsensusTest : public IdentityTest {
 
 class JointTopologyTest : public JointConsensusTest, public testing::WithParamInterface<ClusterVersion> {};
 
-INSTANTIATE_TEST_SUITE_P(ClusterVersions, JointTopologyTest, testing::Values(kMinClusterVersion, kClusterVersion4));
+INSTANTIATE_TEST_SUITE_P(ClusterVersions, JointTopologyTest, testing::Values(kClusterVersion5, kClusterVersion4));
 
 TEST_P(JointTopologyTest, MajorityOfNewMembersAloneCommitsNothing) {
   start_joint_topology(GetParam());
   kill_tables({0, 1});
   // The present leader could end the change with the new members alone.
-  if (GetParam() != kMinClusterVersion) {
-    kill_nodes();
-    start_nodes();
-  }
+  kill_nodes();
+  start_nodes();
   EXPECT_EQ(read_item(), "no_leader");
   start_tables({0});
   EXPECT_EQ(read_item(), "first");

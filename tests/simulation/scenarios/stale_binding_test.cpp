@@ -43,22 +43,6 @@ class StaleBindingTest : public IdentityTest {
   }
 };
 
-TEST_F(StaleBindingTest, BindingsHaveNoAdoptedEpochAtClusterVersion3) {
-  ClusterOptions options = get_default_options();
-  options.cluster_version = kMinClusterVersion;
-  start_cluster(options, /*has_workload=*/false);
-  skip_final_checks();
-  cut_all_power();
-  interrupt_recovery_election();
-
-  start_tables({2});
-  run_for(1s);
-
-  const auto& bindings = get_monitor().get_log_status(get_table(2)).bindings();
-  ASSERT_FALSE(bindings.empty());
-  for (const proto::DiskBinding& binding : bindings) EXPECT_EQ(binding.max_adopted_epoch(), 0);
-}
-
 TEST_F(StaleBindingTest, RecoversAfterFifteenInterruptedElections) {
   EXPECT_EQ(read_after_trust_and_power_loss(15), "confirmed");
 }

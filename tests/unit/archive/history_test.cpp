@@ -110,35 +110,5 @@ TEST_F(HistoryTest, GuardCoversRecordsThatArriveDuringAConfirmation) {
   EXPECT_THAT(describe_result(guard.accept_history(point, get_history())), StartsWith("wrong_cluster"));
 }
 
-TEST_F(HistoryTest, LeaderOfAnEarlierReleaseIsCheckedByTheTopology) {
-  version = 100;
-  const HistoryPoint point = get_history().get_point();
-  const proto::HistoryDescription old_description = history_description;
-  for (const Version adopted_version : {50, 100}) {
-    history_description = old_description;
-    version = adopted_version;
-    recover_log(3, 2);
-    ClusterHistory history = get_history();
-    proto::Topology topology;
-    topology.set_index(1);
-    topology.set_instance_id(history.instance_id);
-    *topology.mutable_recovery_points() = history.description.recovery_points();
-    history.description.Clear();
-    history.reply_epoch = 3;
-    history.version = 200;
-
-    const auto fetch_topology = [&](const std::string& cluster_id) {
-      return cluster_id == history.cluster_id ? topology : proto::Topology();
-    };
-    EXPECT_EQ(resolve_relation(history.instance_id, point, history, fetch_topology),
-              adopted_version == 100 ? own : abandoned);
-    HistoryGuard guard("target");
-    guard.reset_point(history.instance_id, point);
-    EXPECT_THAT(describe_result(guard.accept_history(point, history)), StartsWith("unavailable"));
-    guard.set_topology_source([&] { return topology; });
-    EXPECT_EQ(guard.accept_history(point, history).has_value(), adopted_version == 100);
-  }
-}
-
 }  // namespace
 }  // namespace tillerkv

@@ -68,13 +68,6 @@ TEST_F(ArchiveRegistryTest, PauseOfLeaderDoesNotExpireReports) {
   EXPECT_THAT(query_archives(), IsEmpty());
 }
 
-TEST_F(ArchiveRegistryTest, EarlierClusterVersionKeepsItsTopology) {
-  topology_.clear_cluster_version();
-  add_report(1, 100);
-  EXPECT_THAT(query_archives(), ElementsAre(Pair(1, 100)));
-  EXPECT_THAT(topology_.archive_ids(), IsEmpty());
-}
-
 class PublicationGateTest : public ArchiveRegistryTest {
  protected:
   PublicationGateTest() {

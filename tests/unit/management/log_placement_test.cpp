@@ -99,17 +99,6 @@ TEST(LogPlacementTest, StartsGenerationsAfterUpgrade) {
   EXPECT_EQ(cluster.topology.log_generation(), 1);
 }
 
-TEST(LogPlacementTest, StaysJointUntilHalfOfOtherServersAreWitnesses) {
-  ModelCluster cluster(9);
-  for (const char* name : {"t5", "t6", "t7", "t8"}) cluster.servers[name].outage_duration = 10s;
-  ASSERT_TRUE(cluster.replace_log("t0", "t3"));
-  cluster.run_until_stable();
-  EXPECT_TRUE(cluster.topology.is_log_joint());
-  cluster.servers["t5"].outage_duration = 0s;
-  cluster.run_until_stable();
-  EXPECT_THAT(cluster.topology.log_members(), UnorderedElementsAre("t1", "t2", "t3"));
-}
-
 TEST(LogPlacementTest, NoTopologyNeedsOneZoneUnderRandomFaultsAndRequests) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(seed);

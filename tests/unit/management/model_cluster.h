@@ -194,7 +194,6 @@ class ModelCluster {
     auto status = std::make_shared<proto::ShardStatus>();
     status->set_topology_index(topology.index());
     status->set_flushed_index(server.flushed_index);
-    status->set_witnessed_log_generation(topology.log_generation());
     status->set_disk_bytes(kMebibyte);
     if (server.pinned_version) status->add_pins()->set_version(*server.pinned_version);
     if (server.unrenewed_pin_version) status->add_unrenewed_pin_versions(*server.unrenewed_pin_version);

@@ -81,14 +81,6 @@ TEST_F(PublishedPartsTest, EachLeaderRecordsJobOnceAllPartsAreStaged) {
   EXPECT_TRUE(job_ids.empty());
 }
 
-TEST_F(PublishedPartsTest, UpgradeRecordsEarlierJobs) {
-  topology_.set_cluster_version(kMinClusterVersion);
-  *topology_.add_imports() = create_job(5);
-  EXPECT_FALSE(record_parts());
-  topology_.set_cluster_version(kClusterVersion4);
-  EXPECT_TRUE(record_parts());
-}
-
 TEST_F(PublishedPartsTest, RestoresAndJobsWithoutRowsAreNotRecorded) {
   proto::ImportJob& refill = *topology_.add_imports() = create_job(1);
   refill.set_name(derive_job_name(proto::ImportJob::EXACT_REFILL));

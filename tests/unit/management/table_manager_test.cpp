@@ -249,8 +249,12 @@ TEST_F(TableManagerTest, BoundsLogWhileTwoReplicasAreDisconnected) {
   EXPECT_GE(run_steps(1200), 5000);
   const std::uint64_t retained_count = log_.commit_index - log_.trim_index;
   EXPECT_LE(retained_count, 6500);
-  // The fixture has cluster version 3.
-  EXPECT_EQ(log_.topology->servers(0).unapplied_log_bytes(), 0);
+}
+
+TEST_F(TableManagerTest, RaisesStoredClusterVersion3) {
+  ASSERT_EQ(log_.topology->cluster_version(), 0);
+  run_steps(30);
+  EXPECT_EQ(log_.topology->cluster_version(), kClusterVersion4);
 }
 
 TEST(CommitThrottleTest, ElectionKeepsBoundOfLog) {

@@ -11,7 +11,6 @@ namespace {
 
 constexpr int kRowCount = 900;
 constexpr std::size_t kRowBytes = 26;
-constexpr std::string_view kAvailableKey = "\xff\xff/available";
 constexpr std::string_view kDistrustedKey = "\xff\xff/distrusted";
 
 class RangeRepairTest : public testing::TestWithParam<int> {
@@ -507,26 +506,6 @@ TEST_F(SlowRefillTest, SurvivesLossOfFirstRecoveredDisk) {
   replace_disk('a');
   ASSERT_FALSE(cluster.read_routed(request_keys({"k899"})).has_error());
   EXPECT_EQ(cluster.scan_server('a'), kRowCount - 19);
-}
-
-// Known issue: a replica of release 0.3.0 copies from the first that has recovered, and so changes its own rows.
-TEST_F(SlowRefillTest, ExpectedFailureSurvivesLossOfRecoveredDiskDuringCopyByEarlierRelease) {
-  start_after_recovery('b');
-  AvailableRanges available;
-  available.fill_range({"", "k600"});
-  restart_server('b', [&](MemoryRowState& disk) {
-    const Version version = decode_position(disk.metadata).value().point.version;
-    disk.rows.erase(disk.rows.lower_bound("k500"), disk.rows.lower_bound("k600"));
-    const auto& source_rows = cluster.get_server('a').disk.rows;
-    for (auto row = source_rows.lower_bound("k510"); row->first < "k600"; ++row) {
-      disk.rows[row->first] = {{version, row->second.rbegin()->second}};
-    }
-    disk.rows[std::string(kAvailableKey)] = {{version, available.encode_ranges()}};
-  });
-  replace_disk('a');
-  ASSERT_FALSE(cluster.read_routed(request_keys({"k570"})).has_error());
-  const bool is_readable = !cluster.read_routed(request_keys({"k899"})).has_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 // Known issue: nothing shows which replicas have a row from a repair by release 0.3.0, or from a copy of it.

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "common/test_hooks.h"
-#include "protocol/cluster_version.h"
 #include "protocol/fork_detection.h"
 #include "protocol/lease_extension.h"
 #include "protocol/log_quorum.h"
@@ -286,10 +285,7 @@ bool Election::end_pre_vote() {
   }
   const proto::LogStatus& adopted = votes->voters.at(votes->adopted_name);
   max_adopted_epoch_ = get_log_position(adopted).first;
-  // A replica of release 0.3.0 would keep the last value for a disk instead of the highest.
-  if (get_cluster_version(adopted.topology()) >= kClusterVersion4) {
-    for (proto::DiskBinding& binding : bindings_) binding.set_max_adopted_epoch(max_adopted_epoch_);
-  }
+  for (proto::DiskBinding& binding : bindings_) binding.set_max_adopted_epoch(max_adopted_epoch_);
   std::uint64_t epoch_gap = 0;
   if (is_recovery_expected_ && adopted.last_index() > kGenesisPoint.index) {
     epoch_gap = kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap);
