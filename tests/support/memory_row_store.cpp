@@ -307,8 +307,13 @@ class MemoryRowStore final : public RowStore, private StagedFiles, private Copya
   }
 
   RowStoreStatistics get_statistics() override {
+    const std::uint64_t capacity_bytes = options_.capacity_bytes;
+    const std::uint64_t disk_bytes =
+        capacity_bytes == 0 ? 0 : std::min(estimate_size({"", std::string(kKeySpaceEnd)}), capacity_bytes - 1);
     const std::lock_guard lock(mutex_);
-    return {.needs_erased_space = durable_state_.has_erased_rows && durable_state_.is_disk_nearly_full,
+    return {.disk_bytes = disk_bytes,
+            .free_disk_bytes = capacity_bytes - disk_bytes,
+            .needs_erased_space = durable_state_.has_erased_rows && durable_state_.is_disk_nearly_full,
             .pins = options_.get_pin_usage ? options_.get_pin_usage() : PinUsage{}};
   }
 

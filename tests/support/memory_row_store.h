@@ -45,6 +45,7 @@ struct MemoryRowStoreOptions {
   // Called before each operation. An error is returned to the caller, and the operation has no effect.
   std::function<Result<void>(RowStoreOperation)> inject_error;
   std::function<PinUsage()> get_pin_usage;  // Optional.
+  std::uint64_t capacity_bytes = 0;  // If not 0, the statistics describe a disk of this size. No write fails for it.
   // Small values make partial replies frequent.
   std::size_t reply_bytes = kReadReplyBytes;
   std::size_t change_bytes = 4096;

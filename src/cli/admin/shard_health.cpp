@@ -5,7 +5,9 @@
 #include <set>
 
 #include "protocol/conversions.h"
+#include "protocol/failure_domains.h"
 #include "protocol/lost_ranges.h"
+#include "table/placement/copy_space.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -176,6 +178,42 @@ std::optional<std::uint64_t> find_shard_size(const ClusterState& state, int shar
   return sizes[sizes.size() / 2];
 }
 
+std::string describe_missing_space(const ClusterState& state, const std::string& name) {
+  const proto::Topology& topology = state.topology;
+  const bool is_draining = find_server(topology, name)->is_draining();
+  if (!is_draining && state.tables.at(name).log) return "";
+  const FailureDomains domains(topology);
+  int shard_count = 0;
+  std::uint64_t max_bytes = 0;
+  for (int index = 0; index < topology.shards_size(); ++index) {
+    const proto::Shard& shard = topology.shards(index);
+    if (!contains_name(shard.replicas(), name) || !shard.incoming().empty()) continue;
+    const std::uint64_t bytes = find_shard_size(state, index).value_or(0);
+    DomainList other_domains = domains.list_domains(shard.replicas());
+    other_domains.remove_domain(domains.get_domain(name));
+    // Only a drain gives up a failure domain.
+    const bool allows_shared_domain = is_draining || other_domains.count_servers(domains.get_domain(name)) > 0;
+    bool has_target = false;
+    const bool has_space = std::ranges::any_of(topology.servers(), [&](const proto::Server& server) {
+      const auto& status = state.tables.at(server.name()).shard;
+      if (!status || !can_receive_shards(server) || is_shard_assigned(shard, server.name()) ||
+          (!allows_shared_domain && other_domains.count_servers(domains.get_domain(server.name())) > 0)) {
+        return false;
+      }
+      has_target = true;
+      return has_copy_space(*status, bytes) && decode_error(status->error()).code != ErrorCode::out_of_space;
+    });
+    if (!has_target || has_space) continue;
+    ++shard_count;
+    max_bytes = std::max(max_bytes, bytes);
+  }
+  if (shard_count == 0) return "";
+  return fmt::format(
+      "{} shard(s) cannot leave {}: no possible target has the space for a copy, which needs up to {} MiB free; "
+      "add a table server or disk space",
+      shard_count, name, (kCopySpaceFactor * max_bytes >> 20) + 1);
+}
+
 void add_range_problems(const ClusterState& state, std::vector<Problem>& problems) {
   std::map<std::size_t, int> degraded_counts;  // By the number of readable replicas.
   for (int index = 0; index < state.topology.shards_size(); ++index) {
@@ -197,6 +235,11 @@ void add_range_problems(const ClusterState& state, std::vector<Problem>& problem
         {ProblemKind::degraded, "",
          fmt::format("{} shard(s) run on {} until their other replicas return or are rebuilt", shard_count,
                      readable_count == 1 ? "a single copy" : fmt::format("{} copies", readable_count))});
+  }
+  for (const proto::Server& server : state.topology.servers()) {
+    if (std::string text = describe_missing_space(state, server.name()); !text.empty()) {
+      problems.push_back({ProblemKind::misplaced, "", std::move(text)});
+    }
   }
   add_connection_problems(state, problems);
   add_snapshot_problems(state, problems);

@@ -32,6 +32,7 @@ Progress describe_progress(const std::string& name, const ClusterState& state, s
   if (!server->is_draining() && state.topology.index() > request_index) {
     return make_error(ErrorCode::conflict, "the drain of {} was canceled", name);
   }
+  if (std::string text = describe_missing_space(state, name); !text.empty()) return text;
   const auto shard_count = std::ranges::count_if(
       state.topology.shards(), [&](const proto::Shard& shard) { return is_shard_assigned(shard, name); });
   std::uint64_t copied_bytes = 0;

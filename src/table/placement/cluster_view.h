@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -69,7 +70,14 @@ struct ShardUsage {
   std::string load_split_key;
   // Set by mark_oversized_shards. The shard is about to be split, and its parts should be placed separately.
   bool is_oversized = false;
+  // Set by mark_merge_runs. The shard will merge with its neighbors that have the same value, on the replicas of the
+  // shard with this index.
+  std::optional<int> merge_index;
 };
+
+// The shards of system rows are sized and balanced apart from the others. Every commit writes a client's row there, so
+// they need all servers, however small a part of the data they are.
+inline bool is_system_shard(const proto::Shard& shard) { return shard.begin() >= kSystemKeyBegin; }
 
 struct ClusterView {
   struct NameHash : std::hash<std::string_view> {

@@ -41,6 +41,9 @@ struct ManagementOptions {
   // Shards move for their load only from a server with this many times the mean load. Loads are sampled and vary, so
   // the extremes of many servers always differ by more than balance_tolerance.
   double overload_factor = 1.4;
+  // The ShardStatus.utilization from which a server is busy. Any other one keeps all shards that take over a second of
+  // their own load to copy, unless it lags.
+  double busy_utilization = 0.2;
   // An overload must last this long to cause moves, and balancing leaves a new replica in place for as long.
   Duration balance_delay = 30s;
   // Concurrent copies to one server. The replicas of a shard serve about as many each.

@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "common/logging.h"
+#include "table/placement/copy_space.h"
 
 namespace tillerkv {
 namespace {
 
-// Free bytes that a server needs for each byte that it copies: the rows, and their first compaction.
-constexpr std::uint64_t kCopySpaceFactor = 2;
+// The lowest max_fill. Below it, a small disk is as good as a large one, and equal shares spread the load best.
+constexpr double kMinMaxFill = 0.35;
+// Otherwise max_fill is this multiple of the fill of all disks together.
+constexpr double kFillMargin = 1.15;
 
 // Compaction and the history need free space of about half of the rows.
 bool has_spare_disk(const ServerView& server) {
@@ -16,26 +19,32 @@ bool has_spare_disk(const ServerView& server) {
          server.status->free_disk_bytes() > server.status->disk_bytes() / 2;
 }
 
-// A copy that fills its target's disk would take all of that server's shards out of service.
 bool has_copy_space(const ServerView& server, std::uint64_t copied_bytes) {
-  return !server.status || server.status->free_disk_bytes() == 0 ||
-         server.status->free_disk_bytes() > kCopySpaceFactor * copied_bytes;
+  return !server.status || tillerkv::has_copy_space(*server.status, copied_bytes);
+}
+
+double get_capacity_bytes(const ServerView& server) {
+  if (!server.status || server.status->free_disk_bytes() == 0) return 0;
+  return static_cast<double>(server.status->disk_bytes()) + static_cast<double>(server.status->free_disk_bytes());
 }
 
 // The lower bounds of the totals keep the noise of a nearly empty or idle cluster from causing moves.
 std::vector<Weight> compute_weights(const ClusterView& view, std::span<const ShardUsage> usage) {
-  double total_bytes = 0;
-  double total_load = 0;
-  for (const ShardUsage& shard : usage) {
-    total_bytes += static_cast<double>(shard.peak_size_bytes);
-    total_load += shard.sustained_load;
-  }
-  total_bytes = std::max({total_bytes, static_cast<double>(view.options.min_split_bytes), 1.0});
-  total_load =
-      std::max({total_load, static_cast<double>(view.options.min_split_load * view.topology->servers_size()), 1.0});
   std::vector<Weight> weights;
-  for (const ShardUsage& shard : usage) {
-    weights.push_back({static_cast<double>(shard.peak_size_bytes) / total_bytes, shard.sustained_load / total_load});
+  Weight total;
+  for (int index = 0; index < std::ssize(usage); ++index) {
+    const auto bytes = static_cast<double>(usage[index].peak_size_bytes);
+    const bool is_system = is_system_shard(view.topology->shards(index));
+    weights.push_back({is_system ? 0 : bytes, is_system ? bytes : 0, usage[index].sustained_load, bytes});
+    total = total + weights.back();
+  }
+  const double min_bytes = std::max(static_cast<double>(view.options.min_split_bytes), 1.0);
+  const double min_load =
+      std::max(static_cast<double>(view.options.min_split_load * view.topology->servers_size()), 1.0);
+  for (Weight& weight : weights) {
+    weight.size /= std::max(total.size, min_bytes);
+    weight.system_size /= std::max(total.system_size, min_bytes);
+    weight.load /= std::max(total.load, min_load);
   }
   return weights;
 }
@@ -61,7 +70,8 @@ MovePlan::MovePlan(const ClusterView& view, const FailureDomains& domains, std::
                         .is_draining = server.is_draining(),
                         .is_leaving = server.is_draining() || view.is_dead(name),
                         .is_log_only = server.is_log_only(),
-                        .has_spare_disk = has_spare_disk(state)});
+                        .has_spare_disk = has_spare_disk(state),
+                        .capacity_bytes = get_capacity_bytes(state)});
   }
   for (int index = 0; index < next.shards_size(); ++index) {
     const proto::Shard& shard = next.shards(index);
@@ -76,6 +86,37 @@ MovePlan::MovePlan(const ClusterView& view, const FailureDomains& domains, std::
     }
     for (const std::string& name : shard.incoming()) add_incoming(index, name);
   }
+  set_max_fills();
+}
+
+// Each of three zones holds all shards, so only its own disks count.
+void MovePlan::set_max_fills() {
+  struct Total {
+    double bytes = 0;
+    double capacity_bytes = 0;
+    int server_count = 0;
+  };
+  const bool is_by_domain = std::ssize(domains_.get_names()) <= kShardReplicaCount;
+  std::vector<Total> totals(kShardReplicaCount);
+  const auto get_total = [&](const Server& server) -> Total& { return totals[is_by_domain ? server.domain : 0]; };
+  for (const Server& server : servers_) {
+    get_total(server).bytes += server.weight.bytes;
+    if (server.is_leaving || server.is_log_only || server.capacity_bytes == 0) continue;
+    get_total(server).capacity_bytes += server.capacity_bytes;
+    ++get_total(server).server_count;
+  }
+  for (Server& server : servers_) {
+    const Total& total = get_total(server);
+    server.max_fill = std::max(kMinMaxFill, kFillMargin * total.bytes / std::max(total.capacity_bytes, 1.0));
+    server.is_small =
+        server.capacity_bytes != 0 && server.max_fill * server.capacity_bytes * total.server_count < total.bytes;
+  }
+}
+
+bool MovePlan::keeps_domains(int index, const Server& source, const Server& target) const {
+  DomainList domains = domains_.list_final_domains(get_shard(index));
+  domains.remove_domain(source.domain);
+  return domains.count_servers(target.domain) <= domains.count_servers(source.domain);
 }
 
 // A complete copy that only waits for its history to fill causes no copy traffic.

@@ -9,15 +9,21 @@
 
 namespace tillerkv {
 
-// Shares of the total size and of the total load. They are balanced separately, so that a server cannot offset
-// a high load with little data.
+// Shares of the user rows, of the system rows and of the total load. They are balanced separately, so that a server
+// cannot offset a high load with little data.
 struct Weight {
   double size = 0;
+  double system_size = 0;
   double load = 0;
+  double bytes = 0;  // Of both kinds of rows. It is no share.
 
-  Weight operator+(Weight other) const { return {size + other.size, load + other.load}; }
-  Weight operator-(Weight other) const { return {size - other.size, load - other.load}; }
-  double get_sum() const { return size + load; }
+  Weight operator+(Weight other) const {
+    return {size + other.size, system_size + other.system_size, load + other.load, bytes + other.bytes};
+  }
+  Weight operator-(Weight other) const {
+    return {size - other.size, system_size - other.system_size, load - other.load, bytes - other.bytes};
+  }
+  double get_sum() const { return size + system_size + load; }
 };
 
 // Adds moves to a topology, and tracks the servers as they will be when all moves are complete. Every limit on
@@ -25,6 +31,11 @@ struct Weight {
 class MovePlan {
  public:
   struct Server {
+    // Returns the fraction of its disk that its rows would occupy with `added_bytes` more, or 0 if that is unknown.
+    double get_fill(double added_bytes = 0) const {
+      return capacity_bytes == 0 ? 0 : (weight.bytes + added_bytes) / capacity_bytes;
+    }
+
     const std::string& name;
     const ServerView& state;
     int domain = 0;
@@ -34,6 +45,10 @@ class MovePlan {
     bool is_leaving = false;
     bool is_log_only = false;
     bool has_spare_disk = false;
+    double capacity_bytes = 0;
+    // Servers hold equal shares of the rows up to this fill. It rises once the disks that can take its shards fill up.
+    double max_fill = 0;
+    bool is_small = false;  // An equal share would exceed max_fill.
     Weight weight;
     int inbound_copy_count = 0;
     std::uint64_t inbound_bytes = 0;
@@ -66,6 +81,11 @@ class MovePlan {
   bool can_hold_shard(const Server& target, int index) const;
   // The same while it receives its other copies.
   bool can_copy_shard(const Server& target, int index) const;
+  bool stays_within_max_fill(const Server& target, int index) const {
+    return target.get_fill(weights_[index].bytes) <= target.max_fill;
+  }
+  // Whether shard `index` has as many failure domains after a move from `source` to `target`.
+  bool keeps_domains(int index, const Server& source, const Server& target) const;
 
   // `source` is null for an additional replica. `reason` is logged.
   void start_move(int index, const Server* source, const Server& target, std::string_view reason);
@@ -75,6 +95,7 @@ class MovePlan {
  private:
   Server& get_mutable_server(std::string_view name) { return servers_[domains_.get_server_index(name)]; }
   bool is_copying(int index, const std::string& target) const;
+  void set_max_fills();
   void add_incoming(int index, const std::string& target);
 
   const ClusterView& view_;

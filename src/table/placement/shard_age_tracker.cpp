@@ -4,15 +4,17 @@ namespace tillerkv {
 
 void ShardAgeTracker::set_topology(const TopologyPtr& topology, Instant now) {
   if (topology == topology_) return;
-  const proto::Topology& previous = topology_ ? *topology_ : proto::Topology::default_instance();
   std::vector<Instant> times(topology->shards_size(), now);
-  for (int index = 0, old_index = 0; index < topology->shards_size() && old_index < previous.shards_size();) {
-    const int order = topology->shards(index).begin().compare(previous.shards(old_index).begin());
-    if (order == 0 && get_shard_end(*topology, index) == get_shard_end(previous, old_index)) {
-      times[index] = creation_times_[old_index];
+  const int old_count = topology_ ? topology_->shards_size() : 0;
+  for (int index = 0, old_index = 0; index < topology->shards_size(); ++index) {
+    const std::string_view end = get_shard_end(*topology, index);
+    const int first_index = old_index;
+    while (old_index < old_count && topology_->shards(old_index).begin() < end) ++old_index;
+    // The result of a merge is as old as its newest part, so that it can merge again at once.
+    if (old_index > first_index && topology_->shards(first_index).begin() == topology->shards(index).begin() &&
+        get_shard_end(*topology_, old_index - 1) == end) {
+      times[index] = *std::max_element(creation_times_.begin() + first_index, creation_times_.begin() + old_index);
     }
-    index += order <= 0;
-    old_index += order >= 0;
   }
   creation_times_ = std::move(times);
   topology_ = topology;

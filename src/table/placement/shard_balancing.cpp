@@ -18,8 +18,14 @@ using Server = MovePlan::Server;
 constexpr double kMinRelativeWeight = 0.1;
 // A move is the best one to this many of the targets that can take a shard of its source.
 constexpr int kSampledTargetCount = 24;
-// A shard moves for its load only if the copy costs no more than 15 minutes of its operations, at about 1 KiB each.
-constexpr double kMaxCopiedBytesPerLoad = 900 * 1024;
+// A shard moves for its load only if the copy costs no more than this many seconds of its operations, at about 1 KiB
+// each. A server that is not busy gains nothing yet, so its shard must also have a part of min_split_load.
+constexpr double kBytesPerOperation = 1024;
+constexpr double kMaxCopySecondsIfBusy = 900;
+constexpr double kMaxCopySecondsIfNotBusy = 1;
+constexpr double kMinSplitLoadFractionIfNotBusy = 0.25;
+// A server gives up shards above this much more than its max_fill, to disks that then stay as far below it.
+constexpr double kFillHysteresis = 0.05;
 
 double compute_dot_product(Weight left, Weight right) { return left.size * right.size + left.load * right.load; }
 
@@ -35,7 +41,7 @@ class MeanWeight {
   void add_weight(Weight weight) {
     total_ = total_ + weight;
     ++count_;
-    mean_ = {total_.size / count_, total_.load / count_};
+    mean_ = {.size = total_.size / count_, .load = total_.load / count_};
   }
   Weight get_mean() const { return mean_; }
 
@@ -45,15 +51,19 @@ class MeanWeight {
   int count_ = 0;
 };
 
+// Moves either the shards of system rows or the others. In its weights, `size` refers to that kind of rows.
 class Balancer {
  public:
-  explicit Balancer(MovePlan& plan)
+  Balancer(MovePlan& plan, bool is_for_system_rows)
       : plan_(plan),
+        is_for_system_rows_(is_for_system_rows),
         options_(plan.get_view().options),
         domain_weights_(plan.get_domains().get_names().size()),
         movable_shards_(plan.get_servers().size()),
         is_moved_(plan.get_shard_count()) {
-    for (int index = 0; index < plan.get_shard_count(); ++index) shard_weight_.add_weight(plan.get_weight(index));
+    for (int index = 0; index < plan.get_shard_count(); ++index) {
+      if (is_own_shard(index)) shard_weight_.add_weight(get_weight(index));
+    }
     // A full server cannot take a shard back, so a move from it uses up a target that a drain may need.
     const bool has_spare_server = std::ranges::count_if(plan.get_servers(), &Server::is_eligible) > kShardReplicaCount;
     for (const Server& server : plan.get_servers()) {
@@ -61,10 +71,11 @@ class Balancer {
       if (server.is_leaving || server.is_log_only || !server.state.is_connected ||
           (server.state.is_disk_full && !has_spare_server))
         continue;
-      sources_.emplace(server.weight.get_sum(), &server);
-      server_weight_.add_weight(server.weight);
-      domain_weights_[server.domain].add_weight(server.weight);
+      sources_.emplace(get_weight(server).get_sum(), &server);
       if (server.has_spare_disk && plan.can_receive_copy(server)) targets_.push_back(&server);
+      if (server.is_small) continue;
+      server_weight_.add_weight(get_weight(server));
+      domain_weights_[server.domain].add_weight(get_weight(server));
     }
     std::ranges::stable_sort(targets_, {}, &Server::domain);
     min_tolerance_ =
@@ -80,13 +91,13 @@ class Balancer {
       if (!move.target) continue;
       if (!plan_.can_move_replica(move.shard_index, source)) {
         movable_shards_[&source - plan_.get_servers().data()].reset();
-        sources_.emplace(source.weight.get_sum(), &source);
+        sources_.emplace(get_weight(source).get_sum(), &source);
         continue;
       }
       is_moved_[move.shard_index] = true;
       count_probe("shard_move_for_balance");
       plan_.start_move(move.shard_index, &source, *move.target, move.is_for_size ? "size" : "load");
-      sources_.emplace(source.weight.get_sum(), &source);
+      sources_.emplace(get_weight(source).get_sum(), &source);
       if (!plan_.can_receive_copy(*move.target)) std::erase(targets_, move.target);
     }
   }
@@ -111,13 +122,29 @@ class Balancer {
     bool is_overloaded = false;
   };
 
+  bool is_own_shard(int index) const { return is_system_shard(plan_.get_shard(index)) == is_for_system_rows_; }
+  Weight project_weight(Weight weight) const {
+    return {.size = is_for_system_rows_ ? weight.system_size : weight.size, .load = weight.load};
+  }
+  Weight get_weight(int index) const { return project_weight(plan_.get_weight(index)); }
+  Weight get_weight(const Server& server) const { return project_weight(server.weight); }
+
+  bool is_load_worth_copy(const ShardUsage& usage, const Server& source) const {
+    const auto& status = source.state.status;
+    const bool is_busy = !source.state.is_healthy || (status && status->utilization() >= options_.busy_utilization);
+    const double min_load = is_busy ? 0 : kMinSplitLoadFractionIfNotBusy * static_cast<double>(options_.min_split_load);
+    return usage.sustained_load >= min_load &&
+           static_cast<double>(usage.size_bytes) <=
+               (is_busy ? kMaxCopySecondsIfBusy : kMaxCopySecondsIfNotBusy) * kBytesPerOperation * usage.sustained_load;
+  }
+
   // Each of three zones holds all shards, however many servers it has, so a move within a zone refers to that zone's
   // mean.
   Imbalance compute_imbalance(const Server& source, const Server& target) const {
     const bool is_within_domain = source.domain == target.domain;
     const Weight mean = (is_within_domain ? domain_weights_[source.domain] : server_weight_).get_mean();
     return {
-        .difference = source.weight - target.weight,
+        .difference = get_weight(source) - get_weight(target),
         .mean = mean,
         .tolerance = std::max(min_tolerance_, options_.balance_tolerance * mean.size),
         .is_overloaded = !source.state.is_load_transient && source.weight.load > options_.overload_factor * mean.load};
@@ -127,11 +154,11 @@ class Balancer {
     std::vector<MovableShard> shards;
     for (const int index : source.shard_indexes) {
       const ShardUsage& usage = plan_.get_usage()[index];
+      if (!is_own_shard(index) || usage.merge_index) continue;
       // The sustained load then understates the shard's weight, as in the first seconds of writes in key order.
       const bool is_load_rising =
           usage.load >= options_.min_split_load && static_cast<double>(usage.load) > 2 * usage.sustained_load;
-      const bool is_negligible =
-          plan_.get_weight(index).get_sum() < kMinRelativeWeight * shard_weight_.get_mean().get_sum();
+      const bool is_negligible = get_weight(index).get_sum() < kMinRelativeWeight * shard_weight_.get_mean().get_sum();
       if (is_load_rising || is_negligible || usage.is_oversized || !plan_.can_move_replica(index, source)) continue;
       if (std::ranges::binary_search(source.state.new_shard_begins, plan_.get_shard(index).begin())) continue;
       if (is_shard_reserved(*plan_.get_view().topology, index)) continue;
@@ -144,19 +171,17 @@ class Balancer {
   // Returns a move without a target unless it is useful. A move must not reverse the difference of its servers in the
   // direction of the shard's weight. It then lowers the sum of the squared weights by its gain, so balancing ends.
   Move evaluate_move(int index, const Server& source, const Server& target, const Imbalance& imbalance) const {
-    const Weight weight = plan_.get_weight(index);
+    const Weight weight = get_weight(index);
     const bool is_for_size = imbalance.difference.size > imbalance.tolerance &&
                              weight.size < imbalance.difference.size &&
                              weight.size >= kMinRelativeWeight * shard_weight_.get_mean().size;
-    const ShardUsage& usage = plan_.get_usage()[index];
-    const bool is_for_load = imbalance.is_overloaded &&
-                             static_cast<double>(usage.size_bytes) <= kMaxCopiedBytesPerLoad * usage.sustained_load;
-    if (!is_for_size && !is_for_load) return {};
+    const bool is_for_load = imbalance.is_overloaded && is_load_worth_copy(plan_.get_usage()[index], source);
+    if ((!is_for_size && !is_for_load) || !plan_.stays_within_max_fill(target, index)) return {};
     const double projection = compute_dot_product(weight, imbalance.difference);
     const double gain = projection - compute_dot_product(weight, weight);
     if (gain < projection / 2 || projection <= imbalance.tolerance * weight.get_sum()) return {};
     // Waiting for a server below the mean avoids moving the shard twice.
-    if (compute_dot_product(weight, target.weight - imbalance.mean) > 0) return {};
+    if (compute_dot_product(weight, get_weight(target) - imbalance.mean) > 0) return {};
     return {gain * compute_jitter_factor(index, source.name, target.name), index, &target, is_for_size};
   }
 
@@ -173,7 +198,7 @@ class Balancer {
       if (target.domain == domain && shard_indexes.empty()) continue;
       const Imbalance imbalance = compute_imbalance(source, target);
       if (imbalance.difference.size <= imbalance.tolerance && !imbalance.is_overloaded) continue;
-      if (target.weight.size > imbalance.mean.size && target.weight.load >= imbalance.mean.load) continue;
+      if (get_weight(target).size > imbalance.mean.size && target.weight.load >= imbalance.mean.load) continue;
       if (!shards) shards = list_movable_shards(source);
       if (shards->empty()) break;
       if (std::exchange(domain, target.domain) != target.domain)
@@ -200,6 +225,7 @@ class Balancer {
   }
 
   MovePlan& plan_;
+  bool is_for_system_rows_;
   const ManagementOptions& options_;
   MeanWeight shard_weight_;
   MeanWeight server_weight_;
@@ -213,10 +239,63 @@ class Balancer {
   std::size_t target_index_ = 0;        // Each search continues after the previous one.
 };
 
+// Moves the largest possible shard of `source` to the disk that is emptiest afterwards. Returns false if there is none.
+bool relieve_disk(MovePlan& plan, const Server& source) {
+  std::vector<int> indexes = source.shard_indexes;
+  std::ranges::stable_sort(indexes, std::greater<>(), [&](int index) { return plan.get_weight(index).bytes; });
+  for (const int index : indexes) {
+    const double bytes = plan.get_weight(index).bytes;
+    if (bytes < kMinRelativeWeight * source.weight.bytes / static_cast<double>(indexes.size())) break;
+    if (!plan.can_move_replica(index, source) || is_shard_reserved(*plan.get_view().topology, index)) continue;
+    const Server* best = nullptr;
+    for (const Server& target : plan.get_servers()) {
+      if (target.get_fill(bytes) < (best ? best->get_fill(bytes) : source.get_fill() - kFillHysteresis) &&
+          target.capacity_bytes != 0 && target.has_spare_disk && plan.can_receive_copy(target) &&
+          plan.keeps_domains(index, source, target) && plan.can_copy_shard(target, index)) {
+        best = &target;
+      }
+    }
+    if (!best) continue;
+    count_probe("shard_move_for_space");
+    plan.start_move(index, &source, *best, "space");
+    return true;
+  }
+  return false;
+}
+
+// Moves one replica of shard `index` to a server of the shard with which it will merge.
+void colocate_shard(MovePlan& plan, int index, const proto::Shard& other_shard) {
+  const proto::Shard& shard = plan.get_shard(index);
+  if (!shard.incoming().empty() || !other_shard.incoming().empty()) return;
+  for (const std::string& source_name : shard.replicas()) {
+    const Server& source = plan.get_server(source_name);
+    if (contains_name(other_shard.replicas(), source_name) || !plan.can_move_replica(index, source)) continue;
+    for (const std::string& target_name : other_shard.replicas()) {
+      const Server& target = plan.get_server(target_name);
+      if (plan.can_receive_copy(target) && plan.can_copy_shard(target, index) &&
+          plan.stays_within_max_fill(target, index) && plan.keeps_domains(index, source, target)) {
+        count_probe("shard_move_for_merge");
+        return plan.start_move(index, &source, target, "a merge");
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void start_balancing(MovePlan& plan) {
-  if (std::ranges::all_of(plan.get_usage(), &ShardUsage::is_known)) Balancer(plan).start_moves();
+  if (!std::ranges::all_of(plan.get_usage(), &ShardUsage::is_known)) return;
+  for (const Server& server : plan.get_servers()) {
+    if (server.is_leaving || server.state.is_disk_full) continue;
+    while (server.get_fill() > server.max_fill + kFillHysteresis &&
+           server.outbound_copy_count < plan.get_view().options.max_copies_per_server && relieve_disk(plan, server)) {
+    }
+  }
+  for (const bool is_for_system_rows : {true, false}) Balancer(plan, is_for_system_rows).start_moves();
+  for (int index = 0; index < plan.get_shard_count(); ++index) {
+    if (const auto other_index = plan.get_usage()[index].merge_index)
+      colocate_shard(plan, index, plan.get_shard(*other_index));
+  }
 }
 
 }  // namespace tillerkv

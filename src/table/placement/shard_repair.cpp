@@ -150,8 +150,9 @@ class RepairPlanner {
 
   // Returns the least loaded server outside `excluded_domains` that can start to copy the shard, or null.
   const Server* find_target(int index, const DomainList& excluded_domains) const {
-    const auto get_rank = [](const Server& server) {
-      return std::pair(!server.has_spare_disk, server.weight.get_sum());
+    const auto get_rank = [&](const Server& server) {
+      const double excess_fill = std::max(server.get_fill(plan_.get_weight(index).bytes) - server.max_fill, 0.0);
+      return std::tuple(!server.has_spare_disk, excess_fill, server.weight.get_sum());
     };
     const Server* target = nullptr;
     for (int domain = 0; domain < std::ssize(candidates_); ++domain) {

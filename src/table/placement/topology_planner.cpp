@@ -13,6 +13,7 @@ proto::Topology plan_topology(const ClusterView& view) {
   proto::Topology next = *view.topology;
   std::vector<ShardUsage> usage = view.compute_shard_usage();
   mark_oversized_shards(view, usage);
+  mark_merge_runs(view, usage);
   plan_log_members(view, next);
   plan_shard_placement(view, usage, next);
   // After placement, because it changes the shard indexes.

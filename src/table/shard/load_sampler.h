@@ -14,7 +14,7 @@ namespace tillerkv {
 class LoadSampler {
  public:
   static constexpr std::uint64_t kSampleInterval = 64;
-  // A write counts as one more operation for each this many bytes.
+  // A row counts as one more operation for each this many bytes.
   static constexpr std::size_t kBytesPerOperation = 1024;
 
   // Selects one operation in kSampleInterval, at random, on one loop.
@@ -22,6 +22,7 @@ class LoadSampler {
    public:
     explicit Selector(EventLoop& loop) : loop_(loop) {}
     bool should_sample() { return count_samples(1) > 0; }
+    int count_row_samples(std::size_t value_bytes) { return count_samples(1 + value_bytes / kBytesPerOperation); }
     // Returns how many of the next `operation_count` operations are selected.
     int count_samples(std::uint64_t operation_count) {
       int sample_count = 0;

@@ -3,6 +3,7 @@
 #include "common/test_hooks.h"
 #include "protocol/log_record.h"
 #include "protocol/restore_state.h"
+#include "protocol/rows.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -31,7 +32,8 @@ Duration get_max_queue_wait(const proto::ReadRequest& request) {
 
 }  // namespace
 
-ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, Handlers handlers)
+ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, int thread_count,
+                         Handlers handlers)
     : loop_(loop),
       state_(state),
       handlers_(std::move(handlers)),
@@ -39,6 +41,7 @@ ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const I
               {.handle_message = [this](ChannelId id, Channel& channel,
                                         proto::Message& message) { return handle_message(id, channel, message); }}),
       status_publisher_(loop, state, server_, identity),
+      thread_count_(thread_count),
       load_selector_(loop),
       view_(state.view.get_value()),
       expiry_timer_(loop.create_timer([this] { expire_reads(); })),
@@ -66,7 +69,6 @@ void ShardReader::handle_read(ChannelId id, Channel& channel, proto::ReadRequest
   if (const Result<void> result = validate_read_request(request, Role::server); !result) {
     return send_error(channel, request, result.error());
   }
-  if (load_selector_.should_sample()) sample_load(request);
   const Instant now = loop_.get_time();
   schedule_read(id, channel, request, now + get_max_queue_wait(request), now);
 }
@@ -209,7 +211,7 @@ Result<void> ShardReader::read_version(const proto::ReadRequest& request, const 
     return make_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the replica copied the keys",
                       reply.version(), availability->readable_from);
   }
-  Result<void> result = view_->store->read_rows(request, reply.version(), reply);
+  Result<void> result = read_rows(request, reply);
   if (result) return result;
   if (result.error().code != ErrorCode::transaction_too_old) {
     handlers_.handle_store_error(view_->store_generation, result.error());
@@ -239,12 +241,34 @@ void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request
   channel.send_message(message);
 }
 
-void ShardReader::sample_load(const proto::ReadRequest& request) {
-  for (ByteReader keys(request.keys()); !keys.is_at_end();) {
-    state_.load_sampler.add_key(keys.read_string(), loop_.draw_random());
+Result<void> ShardReader::read_rows(const proto::ReadRequest& request, proto::ReadReply& reply) {
+  const auto start_time = timing_selector_.should_sample() ? std::optional(loop_.get_time()) : std::nullopt;
+  RETURN_IF_ERROR(view_->store->read_rows(request, reply.version(), reply));
+  if (start_time) {
+    state_.read_busy_time +=
+        (loop_.get_time() - *start_time).count() * std::int64_t{LoadSampler::kSampleInterval} / thread_count_;
   }
-  for (const proto::RangeRequest& range : request.ranges())
-    state_.load_sampler.add_key(range.begin(), loop_.draw_random());
+  sample_load(request, reply);
+  return {};
+}
+
+// Each row is sampled by itself. A sample of whole requests would make the load of large ones jump.
+void ShardReader::sample_load(const proto::ReadRequest& request, const proto::ReadReply& reply) {
+  const auto add_row = [this](std::string_view key, std::size_t value_bytes) {
+    for (int count = load_selector_.count_row_samples(value_bytes); count > 0; --count) {
+      state_.load_sampler.add_key(key, loop_.draw_random());
+    }
+  };
+  for (ByteReader keys(request.keys()), values(reply.values()); !values.is_at_end();) {
+    add_row(keys.read_string(), read_optional_value(values).value_or("").size());
+  }
+  for (int index = 0; index < reply.ranges_size(); ++index) {
+    if (reply.ranges(index).row_count() == 0) add_row(request.ranges(index).begin(), 0);
+    for (ByteReader rows(reply.ranges(index).rows()); !rows.is_at_end();) {
+      const std::string_view key = rows.read_string();
+      add_row(key, rows.read_string().size());
+    }
+  }
 }
 
 bool ShardReader::is_committed(const proto::ReadRequest& request) const {

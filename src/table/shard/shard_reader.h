@@ -22,7 +22,8 @@ class ShardReader {
     StoreErrorHandler handle_store_error;
   };
 
-  ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, Handlers handlers);
+  ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, int thread_count,
+              Handlers handlers);
 
   // Called on the apply loop after it publishes a point or a view. Posts a task only if this reader needs one.
   void notify_change();
@@ -51,7 +52,8 @@ class ShardReader {
                             proto::ReadReply& reply);
   void send_error(Channel& channel, const proto::ReadRequest& request, Error error);
   void refresh_view();
-  void sample_load(const proto::ReadRequest& request);
+  Result<void> read_rows(const proto::ReadRequest& request, proto::ReadReply& reply);
+  void sample_load(const proto::ReadRequest& request, const proto::ReadReply& reply);
   bool is_committed(const proto::ReadRequest& request) const;
   void resume_reads();
   void schedule_expiry(Instant deadline, Instant now);
@@ -65,7 +67,9 @@ class ShardReader {
   Handlers handlers_;
   ChannelServer server_;
   StatusPublisher status_publisher_;
+  int thread_count_;
   LoadSampler::Selector load_selector_;
+  LoadSampler::Selector timing_selector_{loop_};
   ShardViewPtr view_;
   std::uint64_t view_generation_ = 0;
   proto::Message reply_message_;  // Reused, to keep its buffers.

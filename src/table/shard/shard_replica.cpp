@@ -42,7 +42,8 @@ class ShardReplica::Implementation {
         .handle_store_error = [this](std::uint64_t generation, const Error& error) { post_error(generation, error); }};
     for (int index = 0; index < options.read_thread_count; ++index) {
       EventLoop& loop = host.create_loop(fmt::format("shard-read-{}", index));
-      readers_.push_back(std::make_unique<ShardReader>(host, loop, state_, identity_, handlers));
+      readers_.push_back(
+          std::make_unique<ShardReader>(host, loop, state_, identity_, options.read_thread_count, handlers));
     }
   }
 

@@ -100,6 +100,10 @@ struct ShardState {
   Guarded<proto::ScrubCounts> scrub_counts;       // Only the apply loop sets it.
   VersionRetention retention;
   LoadSampler load_sampler;
+  // The time spent in the row store since StoreMonitor last took it: by the apply loop, and by the mean read loop.
+  std::atomic<Duration::rep> write_busy_time = 0;
+  std::atomic<Duration::rep> read_busy_time = 0;
+  std::atomic<float> utilization = 0;  // See proto::ShardStatus.
 };
 
 // Reports an error of the store with that generation. Callable from any loop.

@@ -62,8 +62,7 @@ void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clippe
     if (mutations.empty()) return;
     entries_.push_back({version, clipper.clip_mutations(mutations)});
     visit_mutations(entries_.back().mutations, [this](const Mutation& mutation) {
-      const std::uint64_t operation_count = 1 + mutation.operand.size() / LoadSampler::kBytesPerOperation;
-      for (int count = load_selector_.count_samples(operation_count); count > 0; --count) {
+      for (int count = load_selector_.count_row_samples(mutation.operand.size()); count > 0; --count) {
         state_.load_sampler.add_key(mutation.key, loop_.draw_random());
       }
     });
@@ -81,7 +80,7 @@ Result<void> ShardWriter::write_entries(const Ingestion* ingestion) {
   state_.write_start_time = loop_.get_time();
   Result<void> result = ingestion ? view_.store->ingest_files(*ingestion, entries_, encode_position(position_))
                                   : view_.store->write_mutations(entries_, encode_position(position_));
-  state_.write_start_time = Instant::max();
+  state_.write_busy_time += (loop_.get_time() - state_.write_start_time.exchange(Instant::max())).count();
   entries_.clear();
   if (result) {
     state_.applied_point.store_point(position_.point);

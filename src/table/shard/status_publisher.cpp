@@ -113,6 +113,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   status.set_is_flush_stalled(state_.flush_start_time.load() < now - kStalledFlushDuration);
   status.set_is_purging(now < state_.purge_expiry_time.load());
   status.set_is_copying_staged_files(state_.is_copying_staged_files);
+  status.set_utilization(state_.utilization);
   status.set_copied_bytes(state_.copied_bytes);
   status.set_is_copy_rate_limited(now < state_.copy_resume_time.load());
   status.set_disk_bytes(statistics.disk_bytes);

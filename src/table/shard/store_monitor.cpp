@@ -77,6 +77,9 @@ void StoreMonitor::measure_store() {
 void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topology) {
   const Instant now = loop_.get_time();
   const double seconds = to_seconds(now - std::exchange(sample_time_, now));
+  const Duration busy_time(std::max(state_.write_busy_time.exchange(0), state_.read_busy_time.exchange(0)));
+  state_.utilization = static_cast<float>(
+      std::lerp(double{state_.utilization}, std::min(to_seconds(busy_time) / seconds, 1.0), kLoadSmoothing));
   LoadSampler::Sample sample = state_.load_sampler.take_sample();
   std::ranges::sort(sample.keys);
   const double rate_per_key =

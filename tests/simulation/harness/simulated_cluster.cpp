@@ -97,6 +97,7 @@ RowStoreFactory SimulatedCluster::make_row_store_factory(Machine& table) {
     if (should_erase) table.row_faults.is_corrupt = false;
     const auto opened_store = std::make_shared<RowStore*>();
     MemoryRowStoreOptions options = options_.rows;
+    options.capacity_bytes = table.capacity_bytes;
     options.inject_error = [this, &table, opened_store](RowStoreOperation operation) {
       // RocksDB also flushes on its own.
       if (operation == RowStoreOperation::write && scheduler_.get_random().draw_bool(options_.row_flush_probability)) {

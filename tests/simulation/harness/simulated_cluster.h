@@ -39,6 +39,7 @@ struct Machine {
   SimulatedFileSystem disk;
   MemoryRowState rows;
   RowFaults row_faults;
+  std::uint64_t capacity_bytes = 0;  // Of the row store of its next process.
   double clock_rate = 1;
   std::vector<std::string> table_addresses;  // Its --tables; by default, those of the initial topology.
   // Increases when a process starts and when it stops.

@@ -40,6 +40,24 @@ TEST(DiagnosisTest, ReportsNoProblemForHealthyCluster) {
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 2);
 }
 
+TEST(DiagnosisTest, ReportsDrainAndRebuildWhoseTargetsLackSpace) {
+  ClusterState state = make_healthy_state();
+  for (auto& [name, table] : state.tables) table.shard->mutable_shards(0)->set_size_bytes(100 << 20);
+  state.topology.add_servers()->set_name("d");
+  proto::ShardStatus& target = *(state.tables["d"] = {"d:1", proto::LogStatus(), proto::ShardStatus()}).shard;
+  target.set_free_disk_bytes(150 << 20);
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
+  const auto is_reported = Contains(AllOf(HasSubstr("1 shard(s) cannot leave a"), HasSubstr("201 MiB free")));
+
+  state.topology.mutable_servers(0)->set_is_draining(true);
+  EXPECT_THAT(list_problems(state), is_reported);
+  state.topology.mutable_servers(0)->set_is_draining(false);
+  state.tables["a"].log = make_error(ErrorCode::timeout, "no reply");
+  EXPECT_THAT(list_problems(state), is_reported);
+  target.set_free_disk_bytes(250 << 20);
+  EXPECT_THAT(list_problems(state), testing::Not(is_reported));
+}
+
 // `wait` must not return, or the operator may replace the disk of "c" too.
 TEST(DiagnosisTest, ReportsHistoryOnOneReplica) {
   ClusterState state = make_healthy_state();

@@ -8,7 +8,7 @@ namespace {
 TEST(BoundarySizeTest, SplitsStopAt28MebibytesOfBoundsPerServer) {
   const std::string prefix(9995, 'k');
   ModelCluster cluster(3);
-  const ClusterView view = cluster.create_view();
+  ClusterView view = cluster.create_view();
   proto::Topology next = cluster.topology;
   std::vector<ShardUsage> usage(1);
   for (int index = 0; index < 2934; ++index) {
@@ -16,6 +16,8 @@ TEST(BoundarySizeTest, SplitsStopAt28MebibytesOfBoundsPerServer) {
     shard.set_begin(fmt::format("{}{:05}", prefix, 2 * index));
     usage.push_back({.size_split_key = fmt::format("{}{:05}", prefix, 2 * index + 1), .is_oversized = true});
   }
+  view.topology = std::make_shared<proto::Topology>(next);
+  view.shard_ages.resize(usage.size());
   plan_shard_boundaries(view, usage, next);
   EXPECT_EQ(next.shards_size(), 2938);
 }

@@ -38,7 +38,9 @@ class ModelCluster {
     double size_factor = 1;            // Of its reports: rows that no compaction has removed yet.
     bool is_disk_full = false;         // It stays connected during its outage.
     bool is_log_only = false;
-    ShardMeasurements measurements;  // Of the last measure_peak_sizes.
+    float utilization = 1;
+    std::uint64_t capacity_bytes = 0;  // If not 0, it replaces free_disk_bytes.
+    ShardMeasurements measurements;    // Of the last measure_peak_sizes.
   };
 
   // Each character of `zone_names` is the zone of one server.
@@ -59,7 +61,10 @@ class ModelCluster {
       zones["t" + std::to_string(index)] = zone_names[index];
   }
 
-  static std::string format_key(int key_index) { return key_index == 0 ? "" : fmt::format("{:04}", key_index); }
+  static std::string format_key(int key_index, int first_system_key = kKeyCount) {
+    if (key_index >= first_system_key) return fmt::format("{}{:04}", kSystemRowPrefix, key_index);
+    return key_index == 0 ? "" : fmt::format("{:04}", key_index);
+  }
 
   void set_total_bytes(std::uint64_t bytes) { key_bytes.assign(kKeyCount, bytes / kKeyCount); }
 
@@ -146,6 +151,7 @@ class ModelCluster {
   std::map<std::string, std::string> zones;  // By server name.
   std::vector<std::uint64_t> key_bytes = std::vector<std::uint64_t>(kKeyCount);
   std::vector<std::uint64_t> key_loads = std::vector<std::uint64_t>(kKeyCount);
+  int first_system_key = kKeyCount;
   Duration shard_age = 1h;
 
  private:
@@ -179,7 +185,10 @@ class ModelCluster {
   // Returns the sum of `key_values` in the shard, and the key that halves it.
   std::pair<std::uint64_t, std::string> measure_shard(int index, const std::vector<std::uint64_t>& key_values) const {
     const auto get_first_key = [&](int shard_index) {
-      return shard_index == topology.shards_size() ? kKeyCount : std::stoi("0" + topology.shards(shard_index).begin());
+      if (shard_index == topology.shards_size()) return kKeyCount;
+      const std::string& key = topology.shards(shard_index).begin();
+      if (key == kSystemKeyBegin) return first_system_key;
+      return std::stoi("0" + key.substr(key.starts_with(kSystemRowPrefix) ? kSystemRowPrefix.size() : 0));
     };
     const int first_key = get_first_key(index);
     const int end_key = get_first_key(index + 1);
@@ -187,7 +196,7 @@ class ModelCluster {
     for (int key = first_key; key < end_key; ++key) sum += key_values[key];
     int split_key = first_key;
     for (std::uint64_t lower_sum = 0; lower_sum < sum / 2; ++split_key) lower_sum += key_values[split_key];
-    return {sum, format_key(split_key)};
+    return {sum, format_key(split_key, first_system_key)};
   }
 
   std::shared_ptr<proto::ShardStatus> create_status(const std::string& name, const Server& server) const {
@@ -221,6 +230,12 @@ class ModelCluster {
       report.set_operations_per_second(load);
       report.set_sustained_load(static_cast<double>(load));
       report.set_load_split_key(load_split_key);
+      if (server.capacity_bytes == 0) continue;
+      status->set_disk_bytes(status->disk_bytes() + size_bytes);
+    }
+    status->set_utilization(server.utilization);
+    if (server.capacity_bytes != 0) {
+      status->set_free_disk_bytes(server.capacity_bytes - std::min(status->disk_bytes(), server.capacity_bytes - 1));
     }
     return status;
   }
