@@ -12,6 +12,8 @@ namespace {
 constexpr double kMinMaxFill = 0.35;
 // Otherwise max_fill is this multiple of the fill of all disks together.
 constexpr double kFillMargin = 1.15;
+// A small disk receives shards only up to this part of its max_fill, which leaves room for their growth.
+constexpr double kSmallDiskRefillFactor = 0.7;
 
 // Compaction and the history need free space of about half of the rows.
 bool has_spare_disk(const ServerView& server) {
@@ -111,6 +113,10 @@ void MovePlan::set_max_fills() {
     server.is_small =
         server.capacity_bytes != 0 && server.max_fill * server.capacity_bytes * total.server_count < total.bytes;
   }
+}
+
+bool MovePlan::stays_within_max_fill(const Server& target, int index) const {
+  return target.get_fill(weights_[index].bytes) <= (target.is_small ? kSmallDiskRefillFactor : 1) * target.max_fill;
 }
 
 bool MovePlan::keeps_domains(int index, const Server& source, const Server& target) const {

@@ -81,9 +81,8 @@ class MovePlan {
   bool can_hold_shard(const Server& target, int index) const;
   // The same while it receives its other copies.
   bool can_copy_shard(const Server& target, int index) const;
-  bool stays_within_max_fill(const Server& target, int index) const {
-    return target.get_fill(weights_[index].bytes) <= target.max_fill;
-  }
+  // Whether `target` can take shard `index` without having to give up another soon.
+  bool stays_within_max_fill(const Server& target, int index) const;
   // Whether shard `index` has as many failure domains after a move from `source` to `target`.
   bool keeps_domains(int index, const Server& source, const Server& target) const;
 

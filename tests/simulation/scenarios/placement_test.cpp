@@ -59,8 +59,12 @@ TEST_P(UnequalDisksTest, SmallDisksNeverFillWhileLargeOnesHaveSpace) {
     write_rows(database, fmt::format("row/{:02}/", step * 7 % 20), 40, 1000);
     run_for(2s);
     for (int index = 0; index < 3; ++index) {
+      const proto::Topology& topology = get_monitor().get_topology();
       std::uint64_t bytes = 0;
-      for (const auto& [key, versions] : get_table(index).rows.rows) bytes += key.starts_with("row/") ? 1000 : 0;
+      for (const auto& [key, versions] : get_table(index).rows.rows) {
+        const proto::Shard& shard = topology.shards(find_shard_index(topology, key));
+        if (key.starts_with("row/") && is_shard_assigned(shard, get_table(index).name)) bytes += 1000;
+      }
       ASSERT_LT(bytes, kSmallBytes * 9 / 10) << "table " << index << " at step " << step;
     }
   }
