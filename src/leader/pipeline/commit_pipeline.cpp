@@ -153,6 +153,7 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
     count_probe("leader_queue_full");
     return refuse_request(pending, kOverloadRetryDelay);
   }
+  if (fair_queue_.should_refuse_request(pending)) return refuse_request(pending, FairQueue::kMaxExpensiveBacklog / 2);
   if (is_latency_sample(request_count_)) pending.arrival_time = loop_.get_time();
   ++waiting_count_;
   waiting_bytes_ += pending.byte_count;
@@ -324,6 +325,7 @@ Resolver::LoadedOutcomes* CommitPipeline::find_loaded_outcomes(const RequestView
 
 bool CommitPipeline::decide_request(PendingRequest& pending, std::vector<HeldReply>& replies) {
   const RequestView& request = *pending.request;
+  const Version previous_version = resolver_.get_assigned_version();
   proto::CommitReply reply;
   if (request.kind == Request::ADMIN) {
     execute_admin(request, reply);
@@ -335,6 +337,7 @@ bool CommitPipeline::decide_request(PendingRequest& pending, std::vector<HeldRep
                             : loader_.load_client(std::move(pending), *missing);
     return false;
   }
+  if (resolver_.get_assigned_version() == previous_version) fair_queue_.refund_request(pending);
   // Also for a rejection, which a deposed leader would derive from obsolete leases.
   needs_batch_ |= request.concerns_owner_lease();
   if (request.kind == Request::OPEN_LEASE) lease_expiry_.renew_lease(request.ownership->token(), loop_.get_time());

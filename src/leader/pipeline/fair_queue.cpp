@@ -20,13 +20,29 @@ void FairQueue::start_batch(Instant now, std::int64_t available_bytes) {
   for (SmallCommit& commit : small_commits_) commit.time = std::min(commit.time, now);
 }
 
-bool FairQueue::has_competitor(const ConnectionKey& connection) const {
+bool FairQueue::exceeds_backlog(const PendingRequest& pending) const {
+  // A session's later commits would overtake it, and a repeated commit may already have its outcome.
+  if (expensive_backlog_ < kMaxExpensiveBacklog || pending.request->generation != 0 || pending.request->is_repeated) {
+    return false;
+  }
+  const auto entry = connections_.find(get_connection(pending));
+  return pending.is_commit && entry != connections_.end() && entry->second.expensive_count > 0 &&
+         is_limited(entry->first);
+}
+
+bool FairQueue::is_limited(const ConnectionKey& connection) const {
+  // It stands for all clients of a node that does not name their connections, as before cluster version 5.
+  if (connection.second == 0) return false;
   return small_commits_[small_commits_[0].connection == connection ? 1 : 0].time + kProtectionDuration > now_;
 }
 
 void FairQueue::hold_request(PendingRequest&& pending) {
   const auto [entry, is_new] = connections_.try_emplace(get_connection(pending));
   if (is_new) turns_.push_back(entry->first);
+  if (is_expensive(pending)) {
+    ++entry->second.expensive_count;
+    expensive_backlog_ += compute_pause(pending);
+  }
   // A long wait would retain the blocks of other connections' requests.
   if (entry->second.requests.size() - entry->second.released_count >= kMaxSharingCount) pending.unshare_storage();
   entry->second.requests.push_back(std::move(pending));
@@ -46,17 +62,16 @@ void FairQueue::take_turns() {
 }
 
 bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
-  const bool is_limited = has_competitor(key);
-  const auto is_expensive = [](const PendingRequest& pending) { return pending.write_work * 1ns >= kMinExpensiveWork; };
+  const bool has_limits = is_limited(key);
   const auto is_early = [&](const PendingRequest& pending) {
-    return is_limited && is_expensive(pending) && now_ < next_expensive_time_;
+    return has_limits && is_expensive(pending) && now_ < next_expensive_time_;
   };
   if (is_early(connection.get_next_request())) {
     count_probe("expensive_request_delayed");
     waits_for_time_ = true;
     return false;
   }
-  const bool is_congested = is_limited && available_bytes_ <= 0;
+  const bool is_congested = has_limits && available_bytes_ <= 0;
   if (std::exchange(connection.last_batch_number, batch_number_) == batch_number_ && is_congested) {
     count_probe("connection_waits_for_log");
     waits_for_log_ = true;
@@ -67,7 +82,11 @@ bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
       std::min<std::int64_t>(connection.balance, 0) + (is_slowed ? kTurnCost / kRepaymentDivisor : kTurnCost);
   while (connection.balance > 0 && connection.has_requests() && !is_early(connection.get_next_request())) {
     PendingRequest& pending = connection.requests[connection.released_count++];
-    if (is_expensive(pending)) next_expensive_time_ = now_ + pending.write_work * 1ns * kExpensiveShareDivisor;
+    if (is_expensive(pending)) {
+      --connection.expensive_count;
+      expensive_backlog_ -= compute_pause(pending);
+      next_expensive_time_ = now_ + compute_pause(pending);
+    }
     connection.balance -= std::max(compute_cost(pending), kMinCost);
     available_bytes_ -= pending.byte_count;
     output_.push_back(std::move(pending));

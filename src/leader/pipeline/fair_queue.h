@@ -24,12 +24,18 @@ class FairQueue {
   // The shard replicas take several times longer than the leader to apply such a request, and reads wait for that.
   static constexpr Duration kMinExpensiveWork = 2ms;
   static constexpr int kExpensiveShareDivisor = 20;
+  // With this much of their pauses ahead, further ones are refused. It is far below kMaxCommitHold.
+  static constexpr Duration kMaxExpensiveBacklog = 2s;
   // A small commit protects its connection for this long.
   static constexpr Duration kProtectionDuration = 1s;
 
   // Released requests are appended to `output`.
   explicit FairQueue(std::deque<PendingRequest>& output) : output_(output) {}
 
+  // Whether `pending` is expensive and would wait too long, so that it should wait in its client.
+  bool should_refuse_request(const PendingRequest& pending) const {
+    return is_expensive(pending) && exceeds_backlog(pending);
+  }
   // `fits_next_batch`: all waiting requests do. A small request then needs no turn.
   void add_request(PendingRequest&& pending, bool fits_next_batch) {
     const bool is_small = compute_cost(pending) < kTurnCost;
@@ -43,6 +49,10 @@ class FairQueue {
   // Call before each decision. Keeps enough requests in the output for RequestPrefetcher.
   void release_requests() {
     if (!turns_.empty() && output_.size() < kMinOutputCount && !is_blocked_) take_turns();
+  }
+  // Call if a released request has written nothing, such as a copy of a decided commit.
+  void refund_request(const PendingRequest& pending) {
+    if (is_expensive(pending)) next_expensive_time_ = std::max(now_, next_expensive_time_ - compute_pause(pending));
   }
   // Whether requests wait for a later batch, because the log is congested.
   bool waits_for_log() const { return waits_for_log_; }
@@ -59,6 +69,7 @@ class FairQueue {
 
     std::vector<PendingRequest> requests;
     std::size_t released_count = 0;  // So many of the first requests have been moved.
+    std::size_t expensive_count = 0;
     std::int64_t balance = 0;
     std::uint64_t last_batch_number = 0;  // Of its last turn.
   };
@@ -74,11 +85,18 @@ class FairQueue {
     return std::max(pending.byte_count, pending.write_work);
   }
 
+  static bool is_expensive(const PendingRequest& pending) { return pending.write_work * 1ns >= kMinExpensiveWork; }
+  // Of the expensive requests after `pending`.
+  static Duration compute_pause(const PendingRequest& pending) {
+    return pending.write_work * 1ns * kExpensiveShareDivisor;
+  }
+
+  bool exceeds_backlog(const PendingRequest& pending) const;
   void record_small_commit(const ConnectionKey& connection) {
     if (small_commits_[0].connection != connection) small_commits_[1] = small_commits_[0];
     small_commits_[0] = {connection, Instant::max()};
   }
-  bool has_competitor(const ConnectionKey& connection) const;
+  bool is_limited(const ConnectionKey& connection) const;
   void hold_request(PendingRequest&& pending);
   void take_turns();
   // Returns false if the connection must wait.
@@ -89,6 +107,7 @@ class FairQueue {
   std::deque<ConnectionKey> turns_;
   std::array<SmallCommit, 2> small_commits_;  // The newest, and the newest of another connection.
   Instant next_expensive_time_;
+  Duration expensive_backlog_{};  // The pauses of the requests in connections_.
 
   // Of the open batch.
   std::uint64_t batch_number_ = 0;

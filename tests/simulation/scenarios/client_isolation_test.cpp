@@ -117,5 +117,33 @@ TEST_F(ClientIsolationTest, DelayedExpensiveCommitsLandAfterGameHasStopped) {
   EXPECT_LT(to_milliseconds(get_time() - start_time), 200);
 }
 
+// Their pauses add up to more than the 10 s for which a node holds a commit.
+TEST_F(ClientIsolationTest, BacklogOfExpensiveCommitsWaitsInItsClient) {
+  constexpr int kCommitCount = 70;
+  const Database cleaner = connect_client(get_follower(1));
+  const std::string prefix(100, 'm');
+  const auto clear_mail = [&](Transaction& transaction) -> Future<void> {
+    for (int index = 0; index < 2500; ++index) {
+      require_value(transaction.clear_range(fmt::format("{}{}/", prefix, index), fmt::format("{}{}0", prefix, index)));
+    }
+    co_return Result<void>();
+  };
+  int started_count = 0;
+  int finished_count = 0;
+  const Duration start_time = get_time();
+
+  measure_game_p99_ms(100, 50ms, [&] {
+    for (; get_time() > start_time && started_count < kCommitCount; ++started_count) {
+      cleaner.run(clear_mail, 60s).then([&](const Result<void>& result) {
+        EXPECT_TRUE(is_success(result));
+        ++finished_count;
+      });
+    }
+    return finished_count == kCommitCount;
+  });
+
+  EXPECT_EQ(probe_counts["held_commit_expired"], 0);
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation

@@ -68,6 +68,22 @@ TEST_F(FairQueueTest, ExpensiveRequestsOfAllConnectionsShareOneBudget) {
   EXPECT_THAT(form_batch(), ElementsAre(2));
 }
 
+TEST_F(FairQueueTest, RequestsOfUnnamedConnectionsAreNotLimited) {
+  add_commit(0, kLargeBytes, kExpensiveWork);
+  add_commit(0, kLargeBytes, kExpensiveWork);
+  add_commit(1);
+  EXPECT_THAT(form_batch(/*available_bytes=*/0), ElementsAre(0, 1, 0));
+}
+
+TEST_F(FairQueueTest, RefundedRequestDelaysNoOther) {
+  add_commit(1, kLargeBytes, kExpensiveWork);
+  add_commit(1, kLargeBytes, kExpensiveWork);
+  add_commit(2);
+  EXPECT_THAT(form_batch(), ElementsAre(1, 2));
+  queue_.refund_request({.write_work = kExpensiveWork});
+  EXPECT_THAT(form_batch(), ElementsAre(1));
+}
+
 TEST_F(FairQueueTest, OwnSmallCommitsDelayNoExpensiveRequest) {
   add_commit(1);
   add_commit(1, kLargeBytes, kExpensiveWork);
