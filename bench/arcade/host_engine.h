@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 
 #include "bench/arcade/action.h"
 #include "bench/arcade/options.h"

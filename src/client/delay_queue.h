@@ -19,17 +19,22 @@ class DelayQueue {
   // Requires that the queue is not closed.
   Handle schedule_task(Instant time, Task task);
   // Does nothing if the task has run.
-  void cancel_task(const Handle& handle) { tasks_.erase(handle); }
+  void cancel_task(const Handle& handle);
   // Runs all remaining tasks now.
   void close();
 
  private:
+  using TaskMap = std::map<Handle, Task>;
+
+  TaskMap::node_type extract_task(TaskMap::iterator entry);
   void run_due_tasks();
 
   EventLoop& loop_;
   std::weak_ptr<void> owner_;
   std::unique_ptr<Timer> timer_;
-  std::map<Handle, Task> tasks_;
+  TaskMap tasks_;
+  // Follows the task that was scheduled last. Consecutive tasks usually have the same delay.
+  TaskMap::iterator insertion_hint_ = tasks_.end();
   std::uint64_t task_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "checker/workload/hosts.h"
 
+#include <algorithm>
 #include <map>
 
 #include "client/host/actor_names.h"

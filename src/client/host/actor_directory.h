@@ -9,6 +9,7 @@
 #include "client/client_core.h"
 #include "client/host/actor_names.h"
 #include "client/ownership/lease_queries.h"
+#include "common/cache_line.h"
 
 namespace tillerkv::client {
 
@@ -43,6 +44,7 @@ class ActorDirectory final : public std::enable_shared_from_this<ActorDirectory>
   // Counts the changes of rows and leases.
   std::uint64_t get_change_count() const { return change_count_; }
 
+  void prefetch_owner_id(GroupIndex group) const { prefetch_bytes(&owner_ids_[group], sizeof(std::uint64_t)); }
   // These three require has_rows(). The owner is the lease that the row names, or 0.
   std::uint64_t get_owner_id(GroupIndex group) const { return owner_ids_[group]; }
   const std::set<std::uint64_t>& get_draining_ids() const { return draining_ids_; }

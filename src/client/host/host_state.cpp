@@ -63,8 +63,8 @@ void HostState::watch_lease() {
   });
 }
 
-HostedActor* HostState::find_actor(std::string_view actor_id) const {
-  const std::unique_ptr<Group>& group = groups_[compute_group(actor_id)];
+HostedActor* HostState::find_actor(GroupIndex index, std::string_view actor_id) const {
+  const std::unique_ptr<Group>& group = groups_[index];
   if (!group) return nullptr;
   const auto actor = group->actors.find(actor_id);
   return actor == group->actors.end() ? nullptr : actor->second.get();
@@ -80,15 +80,17 @@ std::vector<std::shared_ptr<HostedActor>> HostState::list_actors(GroupIndex grou
 void HostState::add_call(std::string_view actor_id, const SessionPipeline::CallPointer& call,
                          std::vector<std::string> prefetch) {
   if (is_refusing_calls_) return SessionPipeline::refuse_call(*call, make_closed_host_error());
-  HostedActor* actor = find_actor(actor_id);
+  const GroupIndex index = compute_group(actor_id);
+  directory_->prefetch_owner_id(index);
+  HostedActor* actor = find_actor(index, actor_id);
   std::shared_ptr<HostedActor> new_actor;
   if (actor == nullptr) {
-    const GroupIndex index = compute_group(actor_id);
     std::unique_ptr<Group>& group = groups_[index];
     if (!group) group = std::make_unique<Group>(Group{.was_owned = owns_group(index)});
     new_actor = std::make_shared<HostedActor>(shared_from_this(), std::string(actor_id), index);
     actor = group->actors.emplace(new_actor->get_id(), new_actor).first->second.get();
   }
+  prefetch_bytes(actor, sizeof(HostedActor));
   actor->record_use(call->run.start_time);
   if (!prefetch.empty()) actor->prefetch_rows(*call, std::move(prefetch));
   actor->add_call(call);
@@ -101,12 +103,12 @@ void HostState::remove_actor(const HostedActor& actor) {
 }
 
 void HostState::deactivate_actor(std::string_view actor_id) {
-  if (HostedActor* actor = find_actor(actor_id)) actor->request_deactivation();
+  if (HostedActor* actor = find_actor(compute_group(actor_id), actor_id)) actor->request_deactivation();
 }
 
 void HostState::create_snapshot(const std::string& actor_id, Instant deadline, Promise<CachedSnapshot> promise) {
   if (is_stopped_) return promise.set_result(std::unexpected(make_closed_host_error()));
-  HostedActor* actor = find_actor(actor_id);
+  HostedActor* actor = find_actor(compute_group(actor_id), actor_id);
   if (actor == nullptr || !actor->is_active() || !owns_group(actor->get_group())) {
     return promise.set_result(std::unexpected(make_inactive_error(actor_id)));
   }

@@ -95,7 +95,7 @@ class HostState final : public std::enable_shared_from_this<HostState> {
     bool was_owned = false;                                                     // At the last notification.
   };
 
-  HostedActor* find_actor(std::string_view actor_id) const;
+  HostedActor* find_actor(GroupIndex index, std::string_view actor_id) const;
   std::vector<std::shared_ptr<HostedActor>> list_actors(GroupIndex group) const;
   void handle_directory_change();
   void update_groups();

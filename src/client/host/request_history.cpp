@@ -1,5 +1,7 @@
 #include "client/host/request_history.h"
 
+#include <algorithm>
+
 #include "common/bytes.h"
 #include "common/keys.h"
 #include "common/result.h"

@@ -122,7 +122,8 @@ Future<bool> SessionPool::release_ids(std::uint64_t ended_lease_id) {
     }
     for (Future<void>& release : releases) std::ignore = co_await release;
   }
-  co_return client_ids->empty();
+  const bool is_released = client_ids->empty();
+  co_return is_released;
 }
 
 std::vector<SessionPool::SessionPointer> SessionPool::stop_pool() {

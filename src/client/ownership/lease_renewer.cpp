@@ -22,7 +22,7 @@ constexpr Duration kIdleTimeout = 1s;
 
 void LeaseRenewer::add_lease(std::uint64_t token, Duration ttl, ConfirmedTime confirmed_time) {
   if (!round_timer_) round_timer_ = loop_.create_timer([this] { start_round(); });
-  leases_.try_emplace(token, ttl, std::move(confirmed_time));
+  leases_.emplace(token, Lease{ttl, std::move(confirmed_time)});
   if (loop_.get_time() + compute_renewal_interval(ttl) < round_time_) start_round();
 }
 

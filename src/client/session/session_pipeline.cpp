@@ -100,7 +100,8 @@ void SessionPipeline::handle_range_change(CachedRange& range) {
 }
 
 std::shared_ptr<TransactionState> SessionPipeline::create_call(const std::shared_ptr<ClientCore>& core,
-                                                               std::shared_ptr<SessionState> session, Timeout timeout) {
+                                                               const std::shared_ptr<SessionState>& session,
+                                                               Timeout timeout) {
   const auto call = std::make_shared<PipelineCall>();
   call->run.deadline = core->compute_deadline(timeout);
   call->run.start_time = core->compute_deadline({});
@@ -115,10 +116,11 @@ std::shared_ptr<TransactionState> SessionPipeline::create_call(const std::shared
   return attempt;
 }
 
-std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<SessionState> session, Timeout timeout) {
+std::shared_ptr<TransactionState> SessionPipeline::begin_run(const std::shared_ptr<SessionState>& session,
+                                                             Timeout timeout) {
   // An idle session's state is in no processor cache. Each load overlaps with the allocations that follow it.
   prefetch_bytes(&*session->entry, sizeof(SessionRegistry::Entry));
-  return begin_call(session->core, session, timeout, [session](const CallPointer& call) mutable {
+  return begin_call(session->core, session, timeout, [session = session](const CallPointer& call) mutable {
     call->session = std::move(session);
     call->session->entry->pipeline->add_call(call);
   });

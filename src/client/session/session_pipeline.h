@@ -51,12 +51,12 @@ class SessionPipeline : public std::enable_shared_from_this<SessionPipeline>, pr
   void resume_notifications();
 
   // Callable from any thread. Returns the first attempt of a new call.
-  static std::shared_ptr<TransactionState> begin_run(std::shared_ptr<SessionState> session, Timeout timeout);
+  static std::shared_ptr<TransactionState> begin_run(const std::shared_ptr<SessionState>& session, Timeout timeout);
   // The same for any pipeline. On the loop, `enqueue(const CallPointer&)` must pass the call to add_call or to
   // refuse_call. `session` may be null.
   template <typename Enqueue>
   static std::shared_ptr<TransactionState> begin_call(const std::shared_ptr<ClientCore>& core,
-                                                      std::shared_ptr<SessionState> session, Timeout timeout,
+                                                      const std::shared_ptr<SessionState>& session, Timeout timeout,
                                                       Enqueue enqueue);
   // Callable from any thread. Returns the first attempt of a call that has failed with `error`.
   static std::shared_ptr<TransactionState> begin_failed_call(const std::shared_ptr<ClientCore>& core, Error error);
@@ -156,7 +156,7 @@ class SessionPipeline : public std::enable_shared_from_this<SessionPipeline>, pr
   void handle_range_load() override;
   void prefetch_state() const override { cache_.prefetch_overlay(); }
   static std::shared_ptr<TransactionState> create_call(const std::shared_ptr<ClientCore>& core,
-                                                       std::shared_ptr<SessionState> session, Timeout timeout);
+                                                       const std::shared_ptr<SessionState>& session, Timeout timeout);
   void schedule_load_timeout(Instant time);
   // Each of these steps returns false if it has nothing to do.
   bool deliver_result();
@@ -226,9 +226,9 @@ class SessionPipeline : public std::enable_shared_from_this<SessionPipeline>, pr
 
 template <typename Enqueue>
 std::shared_ptr<TransactionState> SessionPipeline::begin_call(const std::shared_ptr<ClientCore>& core,
-                                                              std::shared_ptr<SessionState> session, Timeout timeout,
-                                                              Enqueue enqueue) {
-  std::shared_ptr<TransactionState> attempt = create_call(core, std::move(session), timeout);
+                                                              const std::shared_ptr<SessionState>& session,
+                                                              Timeout timeout, Enqueue enqueue) {
+  std::shared_ptr<TransactionState> attempt = create_call(core, session, timeout);
   const CallPointer& call = attempt->get_call();
   if (call->stage == PipelineCall::Stage::returned) return attempt;
   const ClientCore::LoopLock lock = core->try_lock_loop();
