@@ -286,6 +286,8 @@ proto::ImportReply describe_import(const ClusterView& view, const Request& reque
     lost_range.set_end(range.end);
   }
   for (const proto::ImportJob& other : topology.imports()) {
+    // It has lost no row.
+    if (get_job_kind(other) == proto::ImportJob::EXACT_REFILL) continue;
     for (const proto::KeyRange& refilled : other.refilled_ranges()) {
       if (refilled.begin() >= request.job().end() || refilled.end() <= request.job().begin()) continue;
       reply.set_refill_version(std::max(reply.refill_version(), other.version()));

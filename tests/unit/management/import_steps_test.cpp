@@ -175,6 +175,24 @@ TEST_F(ImportStepsTest, RefillOfSystemRowsNeedsRecordsOfAllImports) {
   EXPECT_EQ(publish_refill(100), "changed");
 }
 
+TEST_F(ImportStepsTest, ReportsOnlyRefillsThatMayHaveLostRowsOfTheRange) {
+  create_cluster(3, 1);
+  const auto add_refill = [&](proto::ImportJob::Kind kind, const KeyRange& range, Version version) {
+    change_topology([&](proto::Topology& topology) {
+      proto::ImportJob& job = *topology.add_imports();
+      job.set_kind(kind);
+      job.set_state(proto::ImportJob::PUBLISHED);
+      job.set_version(version);
+      job.add_refilled_ranges()->set_begin(range.begin);
+      job.mutable_refilled_ranges(0)->set_end(range.end);
+    });
+    return describe_import(view_, request_).refill_version();
+  };
+  EXPECT_EQ(add_refill(proto::ImportJob::EXACT_REFILL, {"p/", "q"}, 10), 0);
+  EXPECT_EQ(add_refill(proto::ImportJob::FORCED_REFILL, {"a", "p/"}, 20), 0);
+  EXPECT_EQ(add_refill(proto::ImportJob::FORCED_REFILL, {"p/5", "q"}, 30), 30);
+}
+
 TEST_F(ImportStepsTest, MovesAreStalledOnlyWhileNoTargetCopiesRows) {
   create_cluster(4, 1);
   execute_step(Request::RESERVE);
