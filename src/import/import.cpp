@@ -13,7 +13,7 @@ Result<RowTotals> stage_part(PartImporter& importer, const ImportSource& source,
   RETURN_IF_ERROR(source.produce_sorted_runs(transfer, [&](std::uint64_t run_number, std::string rows) -> Result<void> {
     Future<RowTotals> staged = importer.stage_sorted_run(run_number, rows);
     const std::size_t byte_count = std::exchange(rows, {}).size();
-    Result<RowTotals> totals = blocking::wait_for(std::move(staged));
+    Result<RowTotals> totals = blocking::wait_for(staged);
     RETURN_IF_ERROR(totals);
     RETURN_IF_ERROR(transfer.add_progress({totals->row_count, byte_count}));
     const std::lock_guard lock(mutex);

@@ -251,7 +251,7 @@ class Follower {
   Result<void> wait_for_replies(std::size_t max_pending_count) {
     for (; !replies_.empty() && (replies_.size() > max_pending_count || replies_.front().await_ready());
          replies_.pop_front()) {
-      const Result<proto::CommitReply> reply = blocking::wait_for(std::move(replies_.front()));
+      const Result<proto::CommitReply> reply = blocking::wait_for(replies_.front());
       RETURN_IF_ERROR(reply);
       known_version_ = std::max(known_version_, reply->known_point().version());
     }

@@ -50,8 +50,7 @@ inline std::uint64_t draw_integer(std::uint64_t minimum, std::uint64_t maximum) 
 }
 
 // Replaces Future::wait.
-template <typename T>
-Result<T> wait_for(Future<T> future) {
+auto wait_for(auto&& future) {
   get_runtime().prepare_wait([&] { return future.await_ready(); });
   return future.wait();
 }

@@ -186,7 +186,7 @@ Result<BackupFilePtr> ArchiveWriter::scrub_file() {
   const BackupFilePtr file = plan_scrub(store_.get_manifest(), update_.state().scrubbed_file_name());
   lock.unlock();
   if (!file) return nullptr;
-  const auto scrubbed = std::make_shared<proto::BackupFile>(*file);
+  auto scrubbed = std::make_shared<proto::BackupFile>(*file);
   if (const Result<void> result = verify_file(target_, *file); !result) {
     std::vector files{file};
     RETURN_IF_ERROR(mark_unreadable_files(files));

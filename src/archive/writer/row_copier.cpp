@@ -33,7 +33,7 @@ std::vector<KeyRange> split_at_shards(std::span<const KeyRange> ranges, const pr
 Result<std::string> read_file_rows(const client::RawClient& client, Version version, const KeyRange& range,
                                    std::size_t file_bytes, Transfer& transfer, std::string& rows) {
   for (Future<proto::RangeReply> next_page = client.read_page(version, range);;) {
-    Result<proto::RangeReply> page = blocking::wait_for(std::move(next_page));
+    Result<proto::RangeReply> page = blocking::wait_for(next_page);
     RETURN_IF_ERROR(page);
     const std::string& page_end = page->has_resume_key() ? page->resume_key() : range.end;
     const bool is_last = page_end == range.end || rows.size() + page->rows().size() >= file_bytes;
