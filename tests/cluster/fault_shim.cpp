@@ -7,6 +7,10 @@
 //   write-error  write and pwrite store the first half of the blocks, then fail with EIO.
 // The target of the symbolic link "clock-offset" is added to the wall clock, in seconds. libfaketime cannot do this:
 // its initialization allocates, and jemalloc's initialization reads the clock.
+//
+// With the file "long-sleep-skip", a sleep of 0.5 s or more, such as that of a command's rate limit, is a barrier: it
+// lasts exactly as long as "long-sleep-stall" exists, and creates "long-sleep-stalled" if it has to wait.
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -21,6 +25,7 @@
 namespace {
 
 constexpr std::size_t kBlockBytes = 4096;
+constexpr long kMinBarrierNanoseconds = 500'000'000;
 constexpr useconds_t kStallPollMicroseconds = 10'000;
 
 bool is_in_component(int descriptor, const std::string& component) {
@@ -88,6 +93,19 @@ time_t time(time_t* result) noexcept {
   clock_gettime(CLOCK_REALTIME, &now);
   if (result != nullptr) *result = now.tv_sec;
   return now.tv_sec;
+}
+
+int nanosleep(const timespec* duration, timespec* remaining) {
+  const std::string prefix = std::string(std::getenv("TILLERKV_FAULT_DIRECTORY")) + "/long-sleep-";
+  const bool is_long = duration->tv_sec > 0 || duration->tv_nsec >= kMinBarrierNanoseconds;
+  if (!is_long || access((prefix + "skip").c_str(), F_OK) != 0) {
+    return static_cast<int>(syscall(SYS_nanosleep, duration, remaining));
+  }
+  while (access((prefix + "stall").c_str(), F_OK) == 0) {
+    close(creat((prefix + "stalled").c_str(), S_IRUSR | S_IWUSR));
+    usleep(kStallPollMicroseconds);
+  }
+  return 0;
 }
 
 int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }

@@ -155,18 +155,6 @@ class BackgroundCommand(contextlib.AbstractContextManager):
         self.kill_process()
 
 
-@contextlib.contextmanager
-def start_slow_restore(cluster, *arguments, stdout=None, stderr=None):
-    """Yields a restore of 1 MiB/s once it has reserved its range, and kills it afterwards."""
-    command = cluster.build_command("restore", *arguments, "--max-mib-per-second", 1, "--threads", 1)
-    with subprocess.Popen(command, stdout=stdout, stderr=stderr, text=True) as process:
-        try:
-            wait_until(lambda: cluster.get_status()["imports"], "the reservation", timeout=300)
-            yield process
-        finally:
-            process.kill()
-
-
 def trim_log(cluster, version):
     """Writes until every log member has discarded the commit at `version`. Each trims at its own time."""
     last_index = max(table.get("last_index", 0) for table in cluster.wait_for_leader()["tables"])

@@ -5,7 +5,6 @@ import os
 import random
 import resource
 import shutil
-import signal
 import subprocess
 import time
 
@@ -21,9 +20,9 @@ from archive_support import (
     start_log_only_archiver,
     wait_for_version,
 )
+from held_transfer import start_held_transfer
 from local_cluster import wait_until
 from process_support import BINARY, find_base_port
-from restore_support import start_slow_restore
 from s3_stub import start_s3_stub
 from test_archive import commit_rows, get_metric
 from test_backup import read_rows, require_failure, require_success, run_command
@@ -135,8 +134,9 @@ def test_forced_restore_reports_skipped_import_that_the_writer_copies_meanwhile(
             finally:
                 writer.kill()
         log_paths = list(target.glob("*.log"))
-        with start_slow_restore(restored, target, "--force", "--timeout", 600, stdout=subprocess.PIPE) as restore:
-            restore.send_signal(signal.SIGSTOP)
+        with start_held_transfer(
+            restored, "restore", target, "--force", "--timeout", 600, stdout=subprocess.PIPE
+        ) as restore:
             # The restore loads the new manifest after its read of a merged file has failed.
             with start_archiver(cluster, target):
                 wait_until(
@@ -144,7 +144,7 @@ def test_forced_restore_reports_skipped_import_that_the_writer_copies_meanwhile(
                     "the merge of the log files",
                     timeout=300,
                 )
-            restore.send_signal(signal.SIGCONT)
+            restore.release_transfer()
             result = json.loads(restore.communicate(timeout=300)[0])
     assert result["lost_ranges"] == [{"begin": "catalog/", "end": "catalog0"}]
     assert not any(key.startswith(b"catalog/") for key, _ in read_rows(restored))

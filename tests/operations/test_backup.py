@@ -1,7 +1,6 @@
 """`tillerkv backup` and `tillerkv restore` against real clusters."""
 
 import concurrent.futures
-import contextlib
 import dataclasses
 import json
 import os
@@ -15,6 +14,7 @@ import threading
 
 import pytest
 from archive_support import is_restorable
+from held_transfer import start_held_transfer
 from local_cluster import LocalCluster, wait_until
 
 import tillerkv
@@ -41,18 +41,6 @@ def require_failure(cluster, *arguments):
     exit_code, result = run_command(cluster, *arguments)
     assert exit_code != 0, result
     return result["error"]["message"]
-
-
-@contextlib.contextmanager
-def start_transfer(cluster, *arguments):
-    """Yields a slow backup or restore once it has reported progress on the cluster's rows."""
-    command = cluster.build_command(*arguments, "--max-mib-per-second", 4, "--threads", 1)
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            assert any(" copied " in line or " staged " in line for line in process.stderr)
-            yield process
-        finally:
-            process.kill()
 
 
 def read_rows(cluster, begin=b"", end=b"\xff"):
@@ -161,9 +149,10 @@ def test_backup_under_load_outlasts_retention_and_failover(start_cluster, tmp_pa
         writers = [executor.submit(transfer_gold, db, client_id) for client_id in client_ids]
         try:
             wait_until(lambda: all(db.snapshot().get_many([b"count/" + name for name in client_ids])), "the load")
-            with start_transfer(source, "backup", tmp_path / "backup") as process:
+            with start_held_transfer(source, "backup", tmp_path / "backup") as process:
                 kill_leader(source)
-                assert process.wait() == 0, process.stderr.read()
+                process.release_transfer()
+                assert process.wait() == 0
         finally:
             is_stopped.set()
         for writer in writers:
@@ -187,7 +176,7 @@ def test_backup_under_load_outlasts_retention_and_failover(start_cluster, tmp_pa
 def test_interrupted_restore_refuses_clients_until_repeated(backup, start_cluster, tmp_path):
     require_success(backup.source, "backup", tmp_path / "other")
     target = start_cluster()
-    with start_transfer(target, "restore", backup.directory) as process:
+    with start_held_transfer(target, "restore", backup.directory) as process:
         process.kill()
     for node in target.nodes:
         node.stop_process()
@@ -199,9 +188,10 @@ def test_interrupted_restore_refuses_clients_until_repeated(backup, start_cluste
         assert "is incomplete" in require_failure(target, *arguments, "--timeout", 3)
     assert "holds a part of backup" in require_failure(target, "restore", tmp_path / "other")
 
-    with start_transfer(target, "restore", backup.directory) as process:
+    with start_held_transfer(target, "restore", backup.directory) as process:
         target.get_leader().stop_process()
-        assert process.wait() == 0, process.stderr.read()
+        process.release_transfer()
+        assert process.wait() == 0
     assert read_rows(target) == backup.rows
 
 
@@ -220,7 +210,7 @@ def test_aborted_prefix_restore_keeps_the_rows(backup, start_cluster):
     target = start_cluster()
     require_success(target, "set", "large/000", "live")
     command = ["restore", backup.directory, "--prefix", "large/"]
-    with start_transfer(target, *command, "--yes", "--force"):
+    with start_held_transfer(target, *command, "--yes", "--force"):
         assert "are reserved" in require_failure(target, "set", "large/000", "rejected")
     require_success(target, *command, "--abort")
     require_success(target, "set", "large/001", "later")

@@ -1,7 +1,6 @@
 """`tillerkv import` against real clusters."""
 
 import concurrent.futures
-import contextlib
 import gzip
 import json
 import random
@@ -11,6 +10,7 @@ import subprocess
 import pytest
 import tillerkv
 from archive_support import start_archiver, wait_for_version
+from held_transfer import start_held_transfer
 from local_cluster import wait_until
 from process_support import list_server_files
 from test_backup import kill_leader, read_rows, require_failure, require_success, run_command, write_rows
@@ -43,18 +43,6 @@ def read_prefix(cluster, prefix):
 
 def count_staged_files(cluster):
     return sum(len(list_server_files(table, "rows/staged/*")) for table in cluster.tables)
-
-
-@contextlib.contextmanager
-def start_slow_import(cluster, *arguments, mebibytes_per_second=12):
-    """Yields the process once it has staged some rows."""
-    command = cluster.build_command("import", *arguments, "--max-mib-per-second", mebibytes_per_second, "--threads", 1)
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            assert any(" staged " in line for line in process.stderr)
-            yield process
-        finally:
-            process.kill()
 
 
 @pytest.fixture(scope="module")
@@ -486,9 +474,9 @@ def test_last_part_publishes_unless_a_key_repeats(cluster, tmp_path):
 
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_abort_frees_the_range_and_the_files(cluster, large_input, is_paused):
-    # At 2 MiB/s, the running importer needs 30 s, so it cannot finish before the abort.
-    rate = 12 if is_paused else 2
-    with start_slow_import(cluster, "--prefix", "large/", large_input[0], mebibytes_per_second=rate) as process:
+    with start_held_transfer(
+        cluster, "import", "--prefix", "large/", large_input[0], stderr=subprocess.PIPE
+    ) as process:
         if is_paused:
             process.send_signal(signal.SIGSTOP)
         with tillerkv.connect(cluster.addresses) as db, pytest.raises(tillerkv.RangeReservedError, match="import"):
@@ -496,6 +484,7 @@ def test_abort_frees_the_range_and_the_files(cluster, large_input, is_paused):
         assert count_staged_files(cluster) > 0
         assert [job["begin"] for job in cluster.get_status()["imports"]] == ["large/"]
         require_success(cluster, "import", "--prefix", "large/", "--abort")
+        process.release_transfer()
         process.send_signal(signal.SIGCONT)
         assert "was aborted" in process.communicate(timeout=60)[1]
     require_success(cluster, "set", "large/key", "value")
@@ -527,7 +516,7 @@ def test_import_spreads_over_zones_and_resumes_after_failures(start_cluster, lar
     cluster = start_cluster("--tables", 6, "--zones", 3, *FAST_MOVES)
     # This wait can outlast the import, so it comes first.
     cluster.wait_until_healthy()
-    with start_slow_import(cluster, "--prefix", "large/", path, mebibytes_per_second=4):
+    with start_held_transfer(cluster, "import", "--prefix", "large/", path):
         cluster.get_leader().stop_process()
     cluster.tables[0].stop_process()
     cluster.tables[0].start_if_stopped()

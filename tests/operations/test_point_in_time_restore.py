@@ -12,7 +12,8 @@ import types
 import pytest
 import tillerkv
 from archive_support import format_time, start_archiver, wait_for_version
-from restore_support import SHORT_LOG, Workload, start_slow_restore, trim_log
+from held_transfer import start_held_transfer
+from restore_support import SHORT_LOG, Workload, trim_log
 from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, write_rows
 from test_import import write_file
 
@@ -238,7 +239,7 @@ def test_prefix_restore_of_other_version_replaces_interrupted_one(start_cluster,
     with tillerkv.connect(source.addresses) as db:
         write_rows(db, LARGE_ROWS)
         with start_archiver(source, archive):
-            with start_slow_restore(target, *command[1:]):
+            with start_held_transfer(target, *command):
                 pass
             transaction = db.begin()
             transaction.clear_range(b"large/001" if has_changes else b"large/", b"large0")

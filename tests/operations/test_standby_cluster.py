@@ -12,8 +12,9 @@ import subprocess
 import pytest
 import tillerkv
 from archive_support import archive_log_until_write, read_lines, start_archiver, wait_for_version
+from held_transfer import start_held_transfer
 from local_cluster import wait_until
-from restore_support import SHORT_LOG, BackgroundCommand, Workload, start_slow_restore, trim_log
+from restore_support import SHORT_LOG, BackgroundCommand, Workload, trim_log
 from test_backup import LARGE_ROWS, read_rows, require_failure, require_success, write_rows
 from test_import import generate_rows, write_file
 
@@ -160,11 +161,13 @@ def test_follower_loads_all_rows_again_after_gap_in_archive(start_cluster, tmp_p
 
 def test_promotion_behind_archive_needs_force_and_frees_range_of_import(start_cluster, tmp_path):
     source, standby, archive = start_cluster(), start_cluster(), tmp_path / "archive"
-    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 60, 1_000_000))
-    # The follower would need a minute for the import.
-    with start_archiver(source, archive), start_follower(source, standby, archive, "--max-mib-per-second", 1):
+    path = write_file(tmp_path / "rows.jsonl", generate_rows(b"p/", 6, 1_000_000))
+    with start_archiver(source, archive):
+        with start_follower(source, standby, archive):
+            pass
         version = require_success(source, "import", "--prefix", "p/", path)["version"]
-        wait_until(lambda: standby.get_status()["imports"], "the follower's import", timeout=300)
+    with start_held_transfer(standby, "restore", archive, "--follow"):
+        assert standby.get_status()["imports"]
     assert "add --force" in require_failure(standby, "promote", "--timeout", 10)
     assert require_success(standby, "promote", "--force")["backup_version"] == version - 1
     require_success(standby, "set", "p/later", "")
@@ -412,14 +415,14 @@ def test_promotion_does_not_take_end_of_resumed_reload_for_end_of_archive(start_
         write_rows(db, LARGE_ROWS)
     trim_log(source, require_success(source, "set", "gap", "value")["version"])
     with start_archiver(source, archive):
-        with start_slow_restore(standby, archive, "--follow"):
+        with start_held_transfer(standby, "restore", archive, "--follow"):
             pass
         wait_for_version(archive, require_success(source, "set", "later", "value")["version"])
 
     with run_until_report(standby, "waiting for the follower", "promote", "--timeout", 300) as promotion:
-        arguments = ("restore", archive, "--follow", "--max-mib-per-second", 4)
-        with run_until_report(standby, "all rows of version", *arguments):
+        with start_held_transfer(standby, "restore", archive, "--follow") as follower:
             fifo = block_manifest_reads(archive)
+            follower.release_transfer()
             wait_until(lambda: not standby.get_status()["imports"], "the end of the reload", timeout=300)
             with contextlib.suppress(subprocess.TimeoutExpired):
                 promotion.wait(3)
@@ -436,13 +439,16 @@ def test_first_load_outlasts_second_follower_and_outage_of_archive(start_cluster
         write_rows(db, LARGE_ROWS)
     mount.symlink_to(archive)
     with start_archiver(source, archive):
-        with start_slow_restore(standby, mount, "--follow", stderr=subprocess.PIPE) as follower:
+        with start_held_transfer(standby, "restore", mount, "--follow", stderr=subprocess.PIPE) as follower:
             if has_outage:
                 mount.unlink()
+                follower.release_transfer()
                 assert any("retrying" in line for line in follower.stderr)
+                follower.hold_transfer()
                 mount.symlink_to(archive)
             follower.send_signal(signal.SIGSTOP)
             with start_follower(source, standby, archive):
+                follower.release_transfer()
                 follower.send_signal(signal.SIGCONT)
             wait_until_replayed(source, standby)
             require_success(standby, "promote")
@@ -537,7 +543,7 @@ def interrupt_first_load(source, target, archive, *arguments):
     with start_archiver(source, archive):
         version = require_success(source, "set", "earlier", "value")["version"]
         wait_for_version(archive, version)
-        with start_slow_restore(target, archive, *(argument.format(version) for argument in arguments)):
+        with start_held_transfer(target, "restore", archive, *(argument.format(version) for argument in arguments)):
             pass
         wait_for_version(archive, require_success(source, "set", "later", "value")["version"])
 
@@ -556,7 +562,7 @@ def test_restore_does_not_complete_its_older_version_after_a_follower(start_clus
     source, target, archive = start_cluster(), start_cluster(), tmp_path / "archive"
     interrupt_first_load(source, target, archive)
     require_success(target, "restore", archive, "--abort")
-    with start_slow_restore(target, archive, "--follow"):
+    with start_held_transfer(target, "restore", archive, "--follow"):
         pass
     require_success(target, "restore", archive)
     assert read_rows(target) == read_rows(source)
