@@ -177,6 +177,31 @@ public sealed class Database : TransactionSource, IDisposable, IAsyncDisposable
         tillerkv_list_sessions(Handle, leaseId, checked((uint)partIndex), checked((uint)partCount), timeout)
             .TakeResultAsync(result => result.Elements.CopyByteStrings(), cancellationToken);
 
+    /// <summary>Ends an older host of that name. A cancellation has no effect once the call has started.</summary>
+    public Task<ActorHost> OpenActorHostAsync(
+        Bytes actorSet, Bytes name, ActorHostOptions? options = null, CancellationToken cancellationToken = default)
+    {
+        if (cancellationToken.IsCancellationRequested) return Task.FromCanceled<ActorHost>(cancellationToken);
+        using var arena = new Arena();
+        var native = (options ?? new()).ExportOptions(arena);
+        return tillerkv_open_actor_host(Handle, actorSet, name, native).TakeResultAsync(
+            result => new ActorHost(new(result.Number), result.Elements.CopyLeases()[0], this), cancellationToken);
+    }
+
+    /// <summary>Yields the probable host of the actor from memory, or null while it has none.</summary>
+    public Task<LeaseRecord?> LocateActorAsync(
+        Bytes actorSet, Bytes actorId, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+        tillerkv_locate_actor(Handle, actorSet, actorId, timeout)
+            .TakeResultAsync(result => result.Elements.CopyLeases().FirstOrDefault(), cancellationToken);
+
+    public Task<ActorHostRecord[]> ListActorHostsAsync(
+        Bytes actorSet, TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+        tillerkv_list_actor_hosts(Handle, actorSet, timeout).TakeResultAsync(
+            result => result.Elements.ConvertAll(
+                (NativeHostRecord host) =>
+                    new ActorHostRecord(host.Lease.CopyRecord(), host.GroupCount, host.IsDraining)),
+            cancellationToken);
+
     public Statistics GetStatistics() =>
         tillerkv_get_statistics(Handle).TakeResult(result => result.GetElement<Statistics>());
 

@@ -52,6 +52,50 @@ public sealed record LeaseOptions
     public TimeSpan? Timeout { get; init; }
 }
 
+/// <summary>In a prefix, {} stands for the actor ID.</summary>
+public sealed record ActorHostOptions
+{
+    /// <summary>Anyone can read it, for example as the address to forward requests to.</summary>
+    public Bytes Value { get; init; } = "";
+    /// <summary>The other hosts take over after this long without a renewal. Default: 2 s.</summary>
+    public TimeSpan? Ttl { get; init; }
+    /// <summary>An unused actor is then deactivated. Default: 300 s.</summary>
+    public TimeSpan? IdleTimeout { get; init; }
+    /// <summary>The rows of an active actor to keep in memory.</summary>
+    public IReadOnlyList<Bytes> CachePrefixes { get; init; } = [];
+    /// <summary>The rows that hold the results of <see cref="ActorHost.RunRequestAsync"/>.</summary>
+    public Bytes? RequestPrefix { get; init; }
+    /// <summary>The number of request IDs that each actor remembers.</summary>
+    public int RequestHistory { get; init; } = 64;
+    /// <summary>The number of actors that may have pending commits.</summary>
+    public int MaxPoolSize { get; init; } = 1024;
+    /// <summary>The number of commits that an actor may have pending.</summary>
+    public int PipelineDepth { get; init; } = 16;
+    /// <summary>Bounds the opening.</summary>
+    public TimeSpan? Timeout { get; init; }
+
+    internal unsafe NativeHostOptions ExportOptions(Arena arena)
+    {
+        // In the C API, 0 selects the default.
+        ArgumentOutOfRangeException.ThrowIfNegativeOrZero(RequestHistory);
+        ArgumentOutOfRangeException.ThrowIfNegativeOrZero(MaxPoolSize);
+        ArgumentOutOfRangeException.ThrowIfNegativeOrZero(PipelineDepth);
+        var prefixes = arena.CopyArray(CachePrefixes.ToArray(), prefix => arena.CopyBytes(prefix.Span));
+        return new(
+            arena.CopyBytes(Value.Span), Ttl, IdleTimeout, new((nint)prefixes, CachePrefixes.Count),
+            RequestPrefix is { } requestPrefix ? arena.CopyBytes(requestPrefix.Span) : default, (ulong)RequestHistory,
+            (ulong)MaxPoolSize, (ulong)PipelineDepth, Timeout);
+    }
+}
+
+public sealed record ActorCallOptions
+{
+    /// <summary>Keys to read while the actor's earlier calls run.</summary>
+    public IReadOnlyList<Bytes> Prefetch { get; init; } = [];
+    public RunRecord? Record { get; init; }
+    public TimeSpan? Timeout { get; init; }
+}
+
 public sealed record ConsumeOptions
 {
     /// <summary>

@@ -11,6 +11,9 @@ public sealed class OwnerLease : IAsyncDisposable
     public Bytes Name { get; }
     public Bytes Value { get; }
 
+    /// <summary>False one TTL after the last confirmed renewal was sent. The lease may then have ended.</summary>
+    public bool IsConfirmed => tillerkv_is_lease_confirmed(Handle);
+
     internal NativeHandle Handle { get; }
     // The exit ends the leases of the databases that are reachable.
     private Database Owner { get; }
@@ -23,6 +26,10 @@ public sealed class OwnerLease : IAsyncDisposable
     /// <summary>A timeout does not prove that the lease is live.</summary>
     public Task WaitUntilEndedAsync(TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
         tillerkv_wait_until_ended(Handle, timeout).TakeNumberAsync(cancellationToken);
+
+    /// <summary>Completes once <see cref="IsConfirmed"/> is false, also without a connection.</summary>
+    public Task WaitUntilUnconfirmedAsync(TimeSpan? timeout = null, CancellationToken cancellationToken = default) =>
+        tillerkv_wait_until_unconfirmed(Handle, timeout).TakeNumberAsync(cancellationToken);
 
     /// <summary>Waits for the earlier calls of its sessions, and then ends the lease.</summary>
     public Task CloseAsync(TimeSpan? timeout = null) => tillerkv_close_lease(Handle, timeout).TakeClosingAsync();

@@ -49,3 +49,25 @@ public enum SessionEventKind
 
 /// <summary>Each event has its own object for the session. Identify that by its client ID and generation.</summary>
 public sealed record SessionEvent(Session Session, SessionEventKind Kind);
+
+/// <summary>A live actor host.</summary>
+public sealed record ActorHostRecord(LeaseRecord Lease, int GroupCount, bool IsDraining);
+
+/// <summary>Three current sizes, and two totals since the host's opening.</summary>
+public readonly record struct ActorHostStatistics(
+    ulong GroupCount, ulong ActiveActorCount, ulong PoolSize, ulong CallCount, ulong CachedCallCount);
+
+public enum ActorHostEventKind
+{
+    Deactivated = 1,
+    /// <summary>Another client or a load may have changed the actor's cached rows.</summary>
+    Written = 2,
+    /// <summary>One TTL has passed without a confirmed renewal.</summary>
+    Unconfirmed = 3,
+    Confirmed = 4,
+    /// <summary>The host owns nothing any more. Close it, and open another.</summary>
+    Ended = 5,
+}
+
+/// <summary><paramref name="ActorId"/> is null if the event concerns the whole host.</summary>
+public sealed record ActorHostEvent(byte[]? ActorId, ActorHostEventKind Kind);

@@ -61,7 +61,7 @@ type Error struct {
 	Version uint64
 	// The read that a conflict has overwritten.
 	ConflictRange *KeyRange
-	// Set for ErrSessionOwned.
+	// Set for ErrSessionOwned, and for ErrNotOwner if the actor has a host.
 	Owner *LeaseRecord
 
 	contextError error

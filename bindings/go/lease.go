@@ -22,6 +22,13 @@ func convertLeaseRecord(native C.tillerkv_lease_record) LeaseRecord {
 
 var getLeaseRecords = convertEach(convertLeaseRecord)
 
+func getOptionalLeaseRecord(native result) *LeaseRecord {
+	if records := getLeaseRecords(native); len(records) > 0 {
+		return &records[0]
+	}
+	return nil
+}
+
 // An OwnerLease ties sessions to a process: its end fences all of them. Its Database keeps it until Close.
 type OwnerLease struct {
 	*handle
@@ -73,13 +80,9 @@ func (db *Database) WatchLeases() (*Stream[LeaseRecord], error) {
 
 // GetOwner returns nil unless a live lease owns clientID.
 func (db *Database) GetOwner(ctx context.Context, clientID []byte) (*LeaseRecord, error) {
-	owners, err := callNative(ctx, db.handle, getLeaseRecords, func() future {
+	return callNative(ctx, db.handle, getOptionalLeaseRecord, func() future {
 		return C.tillerkv_get_owner(db.id, viewBytes(clientID), getTimeout(ctx))
 	})
-	if len(owners) == 0 {
-		return nil, err
-	}
-	return &owners[0], nil
 }
 
 // ListSessions returns the client IDs that the live or ended lease owns, in ascending order.
@@ -100,6 +103,17 @@ func (l *OwnerLease) Renew() error { return l.checkError(C.tillerkv_renew_lease(
 // WaitUntilEnded returns nil once the lease has ended. ErrTimeout does not prove that it is live.
 func (l *OwnerLease) WaitUntilEnded(ctx context.Context) error {
 	return callWithoutResult(ctx, l.handle, func() future { return C.tillerkv_wait_until_ended(l.id, getTimeout(ctx)) })
+}
+
+// IsConfirmed is false one TTL after the last confirmed renewal was sent. The lease may then have ended.
+func (l *OwnerLease) IsConfirmed() bool {
+	defer runtime.KeepAlive(l)
+	return bool(C.tillerkv_is_lease_confirmed(l.id))
+}
+
+// WaitUntilUnconfirmed returns nil once IsConfirmed is false, also without a connection.
+func (l *OwnerLease) WaitUntilUnconfirmed(ctx context.Context) error {
+	return callWithoutResult(ctx, l.handle, func() future { return C.tillerkv_wait_until_unconfirmed(l.id, getTimeout(ctx)) })
 }
 
 // Close waits for the earlier calls of the lease's sessions, and then ends the lease.

@@ -46,10 +46,17 @@ func (s *source) Run(ctx context.Context, function func(*Transaction) error) err
 
 // RunWithRecord is like Run, and also fills record, unless that is nil.
 func (s *source) RunWithRecord(ctx context.Context, record *RunRecord, function func(*Transaction) error) error {
+	return runFunction(ctx, s.isCached, s.prepareRun(record), function)
+}
+
+// A runStarter begins a run, and returns the future of its first attempt.
+type runStarter func(context.Context) future
+
+func runFunction(ctx context.Context, isCached bool, start runStarter, function func(*Transaction) error) error {
 	if ctx.Err() != nil {
 		return newContextError(ctx, true)
 	}
-	return s.runAttempts(ctx, s.beginRun(ctx, record), function)
+	return runAttempts(ctx, isCached, start(ctx), function)
 }
 
 // ReserveRun takes the next position in the order of a cached session, without waiting. Call the returned function
@@ -58,15 +65,19 @@ func (s *source) RunWithRecord(ctx context.Context, record *RunRecord, function 
 //	run := session.ReserveRun(ctx, nil)
 //	go func() { results <- run(buyPotion) }()
 func (s *Session) ReserveRun(ctx context.Context, record *RunRecord) func(func(*Transaction) error) error {
+	return reserveRun(ctx, s.isCached, s.prepareRun(record))
+}
+
+func reserveRun(ctx context.Context, isCached bool, start runStarter) func(func(*Transaction) error) error {
 	if ctx.Err() != nil {
 		return func(func(*Transaction) error) error { return newContextError(ctx, true) }
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	turn := s.beginRun(ctx, record)
+	turn := start(ctx)
 	var once sync.Once
 	var err error
 	runOnce := func(function func(*Transaction) error) error {
-		once.Do(func() { err = s.runAttempts(ctx, turn, function) })
+		once.Do(func() { err = runAttempts(ctx, isCached, turn, function) })
 		return err
 	}
 	// Gives up the position if the caller has not used it.
@@ -92,18 +103,20 @@ type reservation struct {
 
 func (r *reservation) cancelContext() { r.cancel() }
 
-func (s *source) beginRun(ctx context.Context, record *RunRecord) future {
-	defer runtime.KeepAlive(s.handle)
-	defer runtime.KeepAlive(record)
-	var recordID C.tillerkv_handle
-	if record != nil {
-		recordID = record.getHandle().id
+func (h *handle) prepareRun(record *RunRecord) runStarter {
+	return func(ctx context.Context) future {
+		defer runtime.KeepAlive(h)
+		defer runtime.KeepAlive(record)
+		var recordID C.tillerkv_handle
+		if record != nil {
+			recordID = record.getHandle().id
+		}
+		return C.tillerkv_begin_run(h.id, recordID, getTimeout(ctx))
 	}
-	return C.tillerkv_begin_run(s.id, recordID, getTimeout(ctx))
 }
 
-func (s *source) runAttempts(ctx context.Context, turn future, function func(*Transaction) error) error {
-	run := runState{isCached: s.isCached}
+func runAttempts(ctx context.Context, isCached bool, turn future, function func(*Transaction) error) error {
+	run := runState{isCached: isCached}
 	run.attempt, run.err = awaitResult(ctx, expiresByItself, turn, getNumber)
 	// runtime.Goexit in function can leave an attempt.
 	defer run.releaseAttempt()

@@ -138,11 +138,14 @@ func (s *Session) GetLastCommittedSequence() uint64 {
 // GetCachedSnapshot returns the cached rows, which may miss the newest commits of other clients. It waits only while
 // the cache is behind, by default for at most 1 s.
 func (s *Session) GetCachedSnapshot(ctx context.Context) (*CachedSnapshot, error) {
-	convert := func(native result) *CachedSnapshot {
-		rows := rowReader{handle: getHandle(native)}
-		return &CachedSnapshot{rows, rows.getVersion()}
-	}
-	return callNative(ctx, s.handle, convert, func() future { return C.tillerkv_get_cached_snapshot(s.id, getTimeout(ctx)) })
+	return callNative(ctx, s.handle, getCachedSnapshot, func() future {
+		return C.tillerkv_get_cached_snapshot(s.id, getTimeout(ctx))
+	})
+}
+
+func getCachedSnapshot(native result) *CachedSnapshot {
+	rows := rowReader{handle: getHandle(native)}
+	return &CachedSnapshot{rows, rows.getVersion()}
 }
 
 // WaitUntilFenced returns nil once a newer session has been opened. ErrTimeout does not prove that there is none.

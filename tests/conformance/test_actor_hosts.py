@@ -7,7 +7,6 @@ import tillerkv
 
 LONG_TTL = 60.0
 GROUP_COUNT = 16_384
-pytestmark = pytest.mark.parametrize("library", ["python", "cpp", "asyncio", "nodejs"], indirect=True)
 
 
 def append_text(actor_id, text):

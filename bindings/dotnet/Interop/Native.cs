@@ -145,6 +145,10 @@ internal static unsafe partial class Native
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_wait_until_ended(NativeHandle lease, NativeTimeout timeout);
     [LibraryImport(Library)]
+    internal static partial NativeBool tillerkv_is_lease_confirmed(NativeHandle lease);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_wait_until_unconfirmed(NativeHandle lease, NativeTimeout timeout);
+    [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_close_lease(NativeHandle lease, NativeTimeout timeout);
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_revoke_lease(
@@ -159,6 +163,35 @@ internal static unsafe partial class Native
     [LibraryImport(Library)]
     internal static partial NativeFuture tillerkv_list_sessions(
         NativeHandle database, ulong leaseId, uint partIndex, uint partCount, NativeTimeout timeout);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_open_actor_host(
+        NativeHandle database, Bytes actorSet, Bytes name, NativeHostOptions options);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_create_actor_call(
+        NativeHandle host, Bytes actorId, NativeBytes requestId, NativeBytes* prefetchKeys, nint prefetchKeyCount);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_find_request_result(NativeHandle attempt);
+    [LibraryImport(Library)]
+    internal static partial NativeStatus tillerkv_store_request_result(NativeHandle attempt, NativeBytes result);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_get_actor_snapshot(
+        NativeHandle host, Bytes actorId, NativeTimeout timeout);
+    [LibraryImport(Library)]
+    internal static partial NativeStatus tillerkv_deactivate_actor(NativeHandle host, Bytes actorId);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_read_host_events(NativeHandle host);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_get_host_statistics(NativeHandle host);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_drain_host(NativeHandle host, NativeTimeout timeout);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_close_host(NativeHandle host, NativeTimeout timeout);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_locate_actor(
+        NativeHandle database, Bytes actorSet, Bytes actorId, NativeTimeout timeout);
+    [LibraryImport(Library)]
+    internal static partial NativeFuture tillerkv_list_actor_hosts(
+        NativeHandle database, Bytes actorSet, NativeTimeout timeout);
     [LibraryImport(Library)]
     internal static partial NativeStatus tillerkv_enqueue(
         NativeHandle transaction, Bytes queue, Bytes value, long deliverAtMs, NativeBytes messageId);

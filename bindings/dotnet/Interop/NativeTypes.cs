@@ -107,6 +107,11 @@ internal readonly record struct NativeSession(
     ulong Handle, NativeBytes ClientId, ulong Generation, bool HasCacheRanges, nint Error, SessionEventKind EventKind);
 internal readonly record struct NativeLeaseOptions(
     NativeTimeout Ttl, NativeBytes Value, bool HasManualRenewal, NativeTimeout Timeout);
+internal readonly record struct NativeHostOptions(
+    NativeBytes Value, NativeTimeout Ttl, NativeTimeout IdleTimeout, NativeArray CachePrefixes,
+    NativeBytes RequestPrefix, ulong RequestHistory, ulong MaxPoolSize, ulong PipelineDepth, NativeTimeout Timeout);
+internal readonly record struct NativeHostEvent(ActorHostEventKind Kind, NativeBytes ActorId);
+internal readonly record struct NativeHostRecord(NativeLeaseRecord Lease, int GroupCount, bool IsDraining);
 internal readonly record struct NativeMessage(NativeBytes Value, NativeBytes MessageId, int AttemptCount);
 
 internal readonly record struct NativeMutation(

@@ -8,6 +8,7 @@ internal readonly record struct Argument(JsonNode? Node)
     public bool Flag => (bool)Node!;
     public string? Text => (string?)Node;
     public Bytes Bytes => Convert.FromHexString((string?)Node?["bytes"] ?? "");
+    public byte[]? OptionalBytes => IsNull ? null : Bytes.Span.ToArray();
     public ulong? Unsigned => IsNull ? null : ulong.Parse((string)Node!["int"]!, CultureInfo.InvariantCulture);
     public long Signed => long.Parse((string)Node!["int"]!, CultureInfo.InvariantCulture);
     public int Count => (int)Signed;

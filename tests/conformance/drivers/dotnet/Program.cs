@@ -11,15 +11,17 @@ internal sealed class FunctionFailedException : Exception;
 internal static class Program
 {
     public static readonly ConcurrentDictionary<int, object> Objects = new() { [0] = "module" };
-    // By request ID: takes whether the running transaction function has failed.
-    private static readonly ConcurrentDictionary<int, TaskCompletionSource<bool>> FunctionResults = [];
+    // By request ID: takes the message that ends the running transaction function.
+    private static readonly ConcurrentDictionary<int, TaskCompletionSource<JsonNode>> FunctionEndings = [];
     private static int lastObjectIndex;
 
-    public static async Task CallFunction(int id, Transaction tx, Message? message)
+    public static async Task<byte[]?> CallFunction(int id, Transaction tx, Message? message)
     {
-        var hasFailed = FunctionResults[id] = new(TaskCreationOptions.RunContinuationsAsynchronously);
+        var source = FunctionEndings[id] = new(TaskCreationOptions.RunContinuationsAsynchronously);
         SendReply(new { id, call = EncodeValue(tx), message = EncodeValue(message) });
-        if (await hasFailed.Task) throw new FunctionFailedException();
+        var ending = await source.Task;
+        if ((bool)ending["has_failed"]!) throw new FunctionFailedException();
+        return new Argument(ending["result"]).OptionalBytes;
     }
 
     private static void Main()
@@ -29,7 +31,7 @@ internal static class Program
         {
             var request = JsonNode.Parse(line)!;
             var id = (int)request["id"]!;
-            if (request["has_failed"] is { } hasFailed) FunctionResults[id].SetResult((bool)hasFailed);
+            if (request["has_failed"] is not null) FunctionEndings[id].SetResult(request);
             else ServeRequest(
                 new(id, (string)request["method"]!, new(request["arguments"])), Objects[(int)request["target"]!]);
         }
@@ -86,6 +88,10 @@ internal static class Program
         Message message => EncodeValue((message.Value, message.MessageId, message.AttemptCount)),
         SessionResult result => EncodeValue((result.ClientId, result.Session ?? (object?)result.Error)),
         SessionEvent(var session, var kind) => EncodeValue((session, kind)),
+        ActorHostEvent(var actorId, var kind) => EncodeValue((actorId, kind)),
+        ActorHostRecord(var lease, var groupCount, var isDraining) => EncodeValue((lease, groupCount, isDraining)),
+        ActorHostStatistics(var groupCount, var actorCount, var poolSize, var callCount, var cachedCallCount) =>
+            EncodeValue((groupCount, actorCount, poolSize, callCount, cachedCallCount)),
         Statistics(var attempts, var commits, var aborts, var unknownOutcomes, var resends, var connections) =>
             EncodeValue((attempts, commits, aborts, unknownOutcomes, resends, connections)),
         ITuple fields => EncodeValue(Enumerable.Range(0, fields.Length).Select(index => fields[index])),

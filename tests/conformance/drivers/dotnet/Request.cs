@@ -51,12 +51,12 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         (RunRecord record, "version") => record.Version,
         (TransactionSource source, "begin") => source.Begin(Arguments[1].Flag, Arguments[0].Duration),
         (TransactionSource source, "run" or "submit") => await AwaitTask(
-            source.RunAsync(tx => Program.CallFunction(Id, tx, null), Arguments[0].Duration,
-                (RunRecord?)Arguments[1].Target).AsTask()),
+            source.RunAsync(CallFunction, Arguments[0].Duration, (RunRecord?)Arguments[1].Target).AsTask()),
         (TransactionSource source, "consume") => await AwaitTask(source.ConsumeAsync(
             Arguments[0].Bytes, (tx, message) => Program.CallFunction(Id, tx, message),
             new() { Timeout = Arguments[1].Duration, MaxAttempts = Arguments[2].Count })),
         (Database database, _) => await CallDatabase(database),
+        (ActorHost host, _) => await CallHost(host),
         (Session session, "client_id") => session.ClientId,
         (Session session, "generation") => session.Generation,
         (Session session, "last_committed_sequence") => session.LastCommittedSequence,
@@ -68,6 +68,9 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
         (OwnerLease lease, "value") => lease.Value,
         (OwnerLease lease, "renew") => CallAction(lease.Renew),
         (OwnerLease lease, "wait_until_ended") => await AwaitTask(lease.WaitUntilEndedAsync(Arguments[0].Duration)),
+        (OwnerLease lease, "is_confirmed") => lease.IsConfirmed,
+        (OwnerLease lease, "wait_until_unconfirmed") =>
+            await AwaitTask(lease.WaitUntilUnconfirmedAsync(Arguments[0].Duration)),
         (OwnerLease lease, "close") => await AwaitTask(lease.CloseAsync(Arguments[0].Duration)),
         (CachedSnapshot snapshot, "version") => snapshot.Version,
         (CachedSnapshot snapshot, "get") => snapshot.Get(Arguments[0].Bytes),
@@ -151,6 +154,9 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
             ManualRenewal = Arguments[3].Text == "manual",
             Timeout = Arguments[4].Duration,
         }),
+        "open_actor_host" => await db.OpenActorHostAsync(Arguments[0].Bytes, Arguments[1].Bytes, GetHostOptions()),
+        "locate_actor" => await db.LocateActorAsync(Arguments[0].Bytes, Arguments[1].Bytes, Arguments[2].Duration),
+        "list_actor_hosts" => await db.ListActorHostsAsync(Arguments[0].Bytes, Arguments[1].Duration),
         "revoke_lease" => await AwaitTask(db.RevokeLeaseAsync(Arguments[0].Unsigned ?? 0, Arguments[1].Duration)),
         "list_leases" => await db.ListLeasesAsync(Arguments[0].Duration),
         "get_owner" => await db.GetOwnerAsync(Arguments[0].Bytes, Arguments[1].Duration),
@@ -159,6 +165,44 @@ internal sealed record Request(int Id, string Method, Argument Arguments)
                 Arguments[0].Unsigned ?? 0, Arguments[2].Count, Arguments[3].Count, Arguments[1].Duration),
         "get_statistics" => db.GetStatistics(),
         "close" => await AwaitTask(db.CloseAsync(Arguments[0].Duration)),
+        _ => throw new MissingMethodException(Method),
+    };
+
+    private ActorHostOptions GetHostOptions() => new()
+    {
+        Value = Arguments[2].Bytes,
+        Ttl = Arguments[3].Duration,
+        IdleTimeout = Arguments[4].Duration,
+        CachePrefixes = [.. Arguments[5].Keys],
+        RequestPrefix = Arguments[6].IsNull ? default(Bytes?) : Arguments[6].Bytes,
+        RequestHistory = Arguments[7].Count,
+        MaxPoolSize = Arguments[8].Count,
+        PipelineDepth = Arguments[9].Count,
+        Timeout = Arguments[10].Duration,
+    };
+
+    private ActorCallOptions GetCallOptions() => new()
+    {
+        Timeout = Arguments[1].Duration,
+        Prefetch = [.. Arguments[3].Keys],
+        Record = (RunRecord?)Arguments[4].Target,
+    };
+
+    private Task<byte[]?> CallFunction(Transaction tx) => Program.CallFunction(Id, tx, null);
+
+    private async Task<object?> CallHost(ActorHost host) => Method switch
+    {
+        "run" or "submit" when Arguments[2].IsNull =>
+            await host.RunAsync(Arguments[0].Bytes, CallFunction, GetCallOptions()),
+        "run" or "submit" =>
+            await host.RunRequestAsync(Arguments[0].Bytes, Arguments[2].Bytes, CallFunction, GetCallOptions()),
+        "lease" => host.Lease,
+        "get_cached_snapshot" => await host.GetCachedSnapshotAsync(Arguments[0].Bytes, Arguments[1].Duration),
+        "deactivate" => CallAction(() => host.Deactivate(Arguments[0].Bytes)),
+        "read_events" => WrapReader(host.ReadEvents(), Arguments[0].Duration),
+        "get_statistics" => host.GetStatistics(),
+        "drain" => await AwaitTask(host.DrainAsync(Arguments[0].Duration)),
+        "close" => await AwaitTask(host.CloseAsync(Arguments[0].Duration)),
         _ => throw new MissingMethodException(Method),
     };
 

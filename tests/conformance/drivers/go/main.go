@@ -23,14 +23,15 @@ type request struct {
 	Method    string
 	Arguments []argument
 	HasFailed *bool `json:"has_failed"`
+	Result    argument
 }
 
 var (
 	errFunction = errors.New("the transaction function failed")
 	mutex       sync.Mutex // Guards the following variables and the output.
 	objects     = []any{nil}
-	// By request ID: takes whether the running transaction function has failed.
-	functionResults = map[int]chan bool{}
+	// By request ID: takes the message that ends the running transaction function.
+	functionEndings = map[int]chan request{}
 )
 
 func requireSuccess[T any](value T, err error) T {
@@ -87,6 +88,8 @@ func encodeValue(value any) any {
 		return encodeValue([]any{typed.ClientID, typed.Session})
 	case tillerkv.EventKind:
 		return map[tillerkv.EventKind]string{tillerkv.EventFenced: "fenced", tillerkv.EventWritten: "written"}[typed]
+	case tillerkv.HostEventKind:
+		return hostEventNames[typed]
 	case *tillerkv.CommitID, *tillerkv.KeyRange, *tillerkv.LeaseRecord:
 		return encodeValue(reflected.Elem().Interface())
 	}
@@ -141,19 +144,33 @@ func (r request) sendResult(value any, err error) {
 	}
 }
 
-func (r request) callHandler(tx *tillerkv.Transaction, message any) error {
-	hasFailed := make(chan bool)
+func (r request) callHandler(tx *tillerkv.Transaction, message any) ([]byte, error) {
+	endings := make(chan request)
 	mutex.Lock()
-	functionResults[r.ID] = hasFailed
+	functionEndings[r.ID] = endings
 	mutex.Unlock()
 	sendReply(fields{"id": r.ID, "call": encodeValue(tx), "message": encodeValue(message)})
-	if <-hasFailed {
-		return errFunction
+	ending := <-endings
+	if *ending.HasFailed {
+		return nil, errFunction
 	}
-	return nil
+	return ending.Result.getBytes(), nil
 }
 
-func (r request) callFunction(tx *tillerkv.Transaction) error { return r.callHandler(tx, nil) }
+func (r request) callFunction(tx *tillerkv.Transaction) error {
+	_, err := r.callHandler(tx, nil)
+	return err
+}
+
+// reserveRun takes the call's position before the next request is read.
+func (r request) reserveRun() func() (any, error) {
+	if host, isHost := getObject(r.Target).(*tillerkv.ActorHost); isHost {
+		return r.reserveActorCall(host, r.Arguments)
+	}
+	session := getObject(r.Target).(*tillerkv.Session)
+	run := session.ReserveRun(r.Arguments[0].getContext(), getPointer[tillerkv.RunRecord](r.Arguments[1]))
+	return func() (any, error) { return nil, run(r.callFunction) }
+}
 
 func main() {
 	for input := json.NewDecoder(os.Stdin); ; {
@@ -166,13 +183,12 @@ func main() {
 		switch {
 		case r.HasFailed != nil:
 			mutex.Lock()
-			hasFailed := functionResults[r.ID]
+			endings := functionEndings[r.ID]
 			mutex.Unlock()
-			hasFailed <- *r.HasFailed
+			endings <- r
 		case r.Method == "submit":
-			session := getObject(r.Target).(*tillerkv.Session)
-			run := session.ReserveRun(r.Arguments[0].getContext(), getPointer[tillerkv.RunRecord](r.Arguments[1]))
-			go func() { r.sendResult(nil, run(r.callFunction)) }()
+			run := r.reserveRun()
+			go func() { r.sendResult(run()) }()
 		default:
 			go func() { r.sendResult(r.callMethod(getObject(r.Target), r.Arguments)) }()
 		}

@@ -68,6 +68,8 @@ func (r request) callMethod(target any, arguments []argument) (any, error) {
 		return r.callTransaction(object, arguments)
 	case *tillerkv.OwnerLease:
 		return r.callLease(object, arguments)
+	case *tillerkv.ActorHost:
+		return r.callHost(object, arguments)
 	case *tillerkv.Snapshot:
 		if r.Method == "close" {
 			object.Close()
@@ -157,6 +159,12 @@ func (r request) callDatabase(db *tillerkv.Database, arguments []argument) (any,
 		return db.OpenLease(arguments[4].getContext(), arguments[0].getBytes(), &tillerkv.LeaseOptions{
 			TTL: arguments[1].getDuration(), Value: arguments[2].getBytes(), ManualRenewal: arguments[3].getText() == "manual",
 		})
+	case "open_actor_host":
+		return openActorHost(db, arguments)
+	case "locate_actor":
+		return db.LocateActor(arguments[2].getContext(), arguments[0].getBytes(), arguments[1].getBytes())
+	case "list_actor_hosts":
+		return db.ListActorHosts(arguments[1].getContext(), arguments[0].getBytes())
 	case "revoke_lease":
 		return nil, db.RevokeLease(arguments[1].getContext(), arguments[0].getUint64())
 	case "list_leases":
@@ -201,7 +209,8 @@ func (r request) callSource(object source, arguments []argument, properties fiel
 		return nil, object.RunWithRecord(arguments[0].getContext(), getPointer[tillerkv.RunRecord](arguments[1]), r.callFunction)
 	case "consume":
 		handler := func(_ context.Context, tx *tillerkv.Transaction, message tillerkv.Message) error {
-			return r.callHandler(tx, message)
+			_, err := r.callHandler(tx, message)
+			return err
 		}
 		options := &tillerkv.ConsumeOptions{Timeout: arguments[1].getDuration(), MaxAttempts: arguments[2].getUint32()}
 		return nil, object.Consume(background, arguments[0].getBytes(), handler, options)
@@ -213,12 +222,14 @@ func (r request) callLease(lease *tillerkv.OwnerLease, arguments []argument) (an
 	switch r.Method {
 	case "renew":
 		return nil, lease.Renew()
+	case "wait_until_unconfirmed":
+		return nil, lease.WaitUntilUnconfirmed(arguments[0].getContext())
 	case "wait_until_ended":
 		return nil, lease.WaitUntilEnded(arguments[0].getContext())
 	case "close":
 		return nil, lease.CloseContext(arguments[0].getContext())
 	}
-	return r.getProperty(fields{"id": lease.ID, "name": lease.Name, "value": lease.Value})
+	return r.getProperty(fields{"id": lease.ID, "name": lease.Name, "value": lease.Value, "is_confirmed": lease.IsConfirmed()})
 }
 
 func (r request) callTransaction(tx *tillerkv.Transaction, arguments []argument) (any, error) {
