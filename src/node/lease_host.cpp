@@ -19,7 +19,7 @@ LeaseHost::LeaseHost(Host& host, EventLoop& loop, const Identity& identity, cons
                   .send_reply = [this](OriginId origin,
                                        PendingReply& reply) { peers_.send_reply(origin, std::move(reply)); }}),
       peers_(host, loop, identity, options,
-             {.handle_open = [this] { announcer_.update_announcements(); },
+             {.handle_open = [this] { announcer_.handle_open(); },
               .handle_close = std::bind_front(&LeaseHost::handle_peer_close, this),
               .handle_heartbeat = std::bind_front(&LeaseHost::handle_heartbeat, this),
               .handle_request = std::bind_front(&LeaseHost::handle_request, this)}),

@@ -3,6 +3,17 @@
 #include "leader/role/peer_credits.h"
 
 namespace tillerkv {
+namespace {
+
+// A successor's nodes connect within a few milliseconds, and each update takes time in proportion to their count.
+constexpr Duration kMinOpeningUpdateInterval = 2ms;
+
+// A small increase is not worth an announcement. Every decrease is sent, so the credits never exceed their total.
+std::uint64_t select_credit(std::uint64_t sent_credit, std::uint64_t credit) {
+  return credit > sent_credit && credit - sent_credit <= sent_credit / 4 ? sent_credit : credit;
+}
+
+}  // namespace
 
 Announcer::Announcer(EventLoop& loop, std::string address, const LeaderOptions& options, const NodeRegistry& nodes,
                      const LeaseView& lease, const Candidacy& candidacy, PeerService& peers)
@@ -13,8 +24,17 @@ Announcer::Announcer(EventLoop& loop, std::string address, const LeaderOptions& 
       lease_(lease),
       candidacy_(candidacy),
       peers_(peers),
-      planner_(peers, options),
-      broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {}
+      planner_(address_, peers, options),
+      broadcast_timer_(loop.create_timer([this] { broadcast_version(); })),
+      opening_timer_(loop.create_timer([this] {
+        next_opening_update_time_ = loop_.get_time() + kMinOpeningUpdateInterval;
+        update_announcements();
+      })) {}
+
+void Announcer::handle_open() {
+  const Instant now = loop_.get_time();
+  if (!opening_timer_->is_pending()) opening_timer_->start(std::max(next_opening_update_time_, now) - now);
+}
 
 void Announcer::handle_leadership_change() {
   if (!leader_fields_.successor_address().empty()) announce_release();
@@ -37,7 +57,8 @@ void Announcer::set_relay_announcement(proto::Announcement announcement) {
   if (relay_announcement_.has_silent_leases()) silent_leases_ = relay_announcement_.silent_leases();
   relay_announcement_.clear_silent_leases();
   relay_announcement_.clear_batch_rules();
-  update_announcements();
+  // On the leader, each update would cause the next one while the credits or the silent leases keep changing.
+  if (candidacy_.get_announced_epoch() == 0) update_announcements();
 }
 
 void Announcer::announce_handover(const std::string& successor, Duration head_start) {
@@ -93,10 +114,12 @@ void Announcer::update_announcements() {
   std::size_t index = 0;
   for (const auto& [id, peer] : peers_.get_peers()) {
     proto::Announcement& announcement = announcements[index++];
-    std::optional<std::string>& sent = sent_announcements_[id];
+    SentAnnouncement& sent = sent_announcements_[id];
+    announcement.set_credit_count(select_credit(sent.credit_count, announcement.credit_count()));
+    announcement.set_credit_bytes(select_credit(sent.credit_bytes, announcement.credit_bytes()));
     std::string serialized = announcement.SerializeAsString();
-    if (sent == serialized) continue;
-    sent = std::move(serialized);
+    if (sent.serialized == serialized) continue;
+    sent = {std::move(serialized), announcement.credit_count(), announcement.credit_bytes()};
     if (candidacy_.get_pipeline()) encode_point(candidacy_.get_commit_point(), *announcement.mutable_known_point());
     peers_.send_announcement(id, std::move(announcement));
   }

@@ -19,6 +19,7 @@ class Announcer {
   // Sends each peer its announcement if that has changed.
   void update_announcements();
   void handle_leadership_change();
+  void handle_open();
   void handle_request(const PeerService::Peer& peer);
   void handle_close(ChannelId id) { sent_announcements_.erase(id); }
 
@@ -31,6 +32,12 @@ class Announcer {
   void announce_handover(const std::string& successor, Duration head_start);
 
  private:
+  struct SentAnnouncement {
+    std::optional<std::string> serialized;  // Without its point.
+    std::uint64_t credit_count = 0;
+    std::uint64_t credit_bytes = 0;
+  };
+
   proto::Announcement describe_leadership() const;
   std::vector<proto::Announcement> create_leader_announcements();
   void announce_release();
@@ -44,13 +51,15 @@ class Announcer {
   const Candidacy& candidacy_;
   PeerService& peers_;
   BatchPlanner planner_;
-  std::map<ChannelId, std::optional<std::string>> sent_announcements_;  // Serialized, without their points.
+  std::map<ChannelId, SentAnnouncement> sent_announcements_;
   proto::Announcement relay_announcement_;
   proto::Announcement leader_fields_;  // Those that were set during this lease.
   proto::SilentLeases silent_leases_;  // The newest that a leader has announced, this node included.
   std::uint64_t broadcast_index_ = 0;
   bool has_new_active_peer_ = false;
   std::unique_ptr<Timer> broadcast_timer_;
+  std::unique_ptr<Timer> opening_timer_;
+  Instant next_opening_update_time_ = Instant::min();
 };
 
 }  // namespace tillerkv

@@ -15,7 +15,16 @@ constexpr Duration kSelectionTimeout = 1s;
 // Each replacement makes some nodes of other proxies change their path too.
 constexpr Duration kMinReplacementInterval = 300ms;
 
+std::string_view get_host_name(std::string_view address) { return address.substr(0, address.rfind(':')); }
+
 }  // namespace
+
+// The nodes of a proxy on the leader's machine would send their packets there after all.
+std::uint64_t BatchPlanner::get_penalty(const std::string& address) const {
+  const auto entry = penalties_.find(address);
+  return (entry == penalties_.end() ? 0 : entry->second) +
+         (get_host_name(address) == get_host_name(leader_address_) ? last_penalty_ + 1 : 0);
+}
 
 void BatchPlanner::penalize_unused_proxy(Instant now) {
   if (now < next_penalty_time_) return;
@@ -45,11 +54,10 @@ std::vector<proto::BatchRules> BatchPlanner::plan_batches(const std::vector<std:
   std::size_t direct_count = 0;
   for (const auto& [id, peer] : peers_.get_peers()) {
     if (std::ranges::binary_search(node_addresses, peer.address)) {
-      const auto penalty = penalties_.find(peer.address);
       nodes.push_back({.address = peer.address,
                        .zone = peer.zone,
                        .is_eligible = !peer.is_silent() && !contains_name(standbys, peer.address),
-                       .penalty = penalty == penalties_.end() ? 0 : penalty->second});
+                       .penalty = get_penalty(peer.address)});
       rule_indexes.push_back(rules.size());
     }
     rules.emplace_back().set_peer_id(id);

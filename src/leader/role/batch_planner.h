@@ -13,7 +13,8 @@ namespace tillerkv {
 // node count. It replaces a proxy that most of its nodes do not use, so the proxies settle on responsive machines.
 class BatchPlanner {
  public:
-  BatchPlanner(const PeerService& peers, const LeaderOptions& options) : peers_(peers), options_(options) {}
+  BatchPlanner(std::string leader_address, const PeerService& peers, const LeaderOptions& options)
+      : leader_address_(std::move(leader_address)), peers_(peers), options_(options) {}
 
   // Returns the rules for each peer, in their order. `node_addresses` is ascending, and omits the leader. `standbys`
   // are too busy to be proxies.
@@ -28,8 +29,10 @@ class BatchPlanner {
     Instant time;
   };
 
+  std::uint64_t get_penalty(const std::string& address) const;
   void penalize_unused_proxy(Instant now);
 
+  std::string leader_address_;
   const PeerService& peers_;
   const LeaderOptions& options_;
   std::map<ChannelId, Assignment> assignments_;

@@ -165,6 +165,35 @@ TEST_F(FlowControlTest, OneBackloggedNodeGetsCreditsOfIdleNodes) {
   wait_for_commits();
 }
 
+TEST_F(FlowControlTest, ChangingBacklogsCauseFewAnnouncements) {
+  ClusterOptions options = get_default_options();
+  options.node_count = 30;
+  // The commits take long enough for the nodes to report their demands.
+  options.sync_latency = {.minimum = 30ms, .maximum = 30ms};
+  options.node.leader.total_credit_count = 3000;
+  options.network_latency = {.minimum = kOneWayDelay, .maximum = 2 * kOneWayDelay};
+  start_cluster(options, /*has_workload=*/false);
+  for (int index = 0; index < 25; ++index) databases_.push_back(connect_client(get_follower(index)));
+  run_for(2s);
+  std::map<std::string, int> counts;
+  intercept_frames(FrameAction::hold, [&, leader = get_leader().address](const SimulatedFrame& frame) {
+    if (frame.source_address == leader && is_peer_frame(frame, Message::kAnnouncement)) {
+      counts[frame.target_address] += !frame.decode_message().announcement().is_broadcast();
+    }
+    return false;
+  });
+  for (int round = 0; round < 250; ++round) {
+    // Each node that becomes active causes one too.
+    if (round == 50) counts.clear();
+    start_commits(databases_[round * 7 % databases_.size()], 30 + round * 37 % 120);
+    run_for(4ms);
+  }
+  release_frames();
+  wait_for_commits();
+  // One for each tick of the leader.
+  EXPECT_THAT(std::ranges::max(counts | std::views::values), testing::AllOf(testing::Ge(2), testing::Le(9)));
+}
+
 TEST_F(FlowControlTest, ValidationDoesNotWaitBehindBacklog) {
   start_nodes(3);
   intercept_frames(FrameAction::postpone, is_peer_commit);
