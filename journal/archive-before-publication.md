@@ -27,6 +27,8 @@ Reports are keyed by archive and writer, so both copies of an archive are awaite
 
 An exact refill does not wait, because a failing archive must not prolong an outage. It recreates rows that the archive holds, so a reader now ignores its `clear_range` until the copy exists.
 Before, such a version lacked the range.
+My first rule ignored every exact refill. A model acting as tester (model-labelled) showed half of a trade with an archive that had copied the range while it was lost. Such a refill now counts as an uncopied import.
+It is the one case in which the loss of the cluster beside a running writer costs later commits, and only until the command has succeeded.
 
 ## Beside a stopped writer
 

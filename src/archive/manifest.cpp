@@ -8,9 +8,12 @@ bool is_in_import_gap(const proto::ArchiveGap& gap, Version version) {
          (gap.end_version() == 0 || version < gap.end_version());
 }
 
-// A refill of system rows also holds records of imports, which the log has only from the next batch on.
-bool can_ignore_refill(const proto::ArchiveGap& gap, Version version) {
-  return gap.is_exact_refill() && (gap.range().end() <= kSystemKeyBegin || version > gap.first_version());
+// Whether the files and the log from before the refill of `gap` yield its rows at `version`.
+bool can_ignore_refill(const ArchiveManifest& manifest, const proto::ArchiveGap& gap, Version version) {
+  // A refill of system rows also holds records of imports, which the log has only from the next batch on.
+  if (!gap.is_exact_refill() || (gap.range().end() > kSystemKeyBegin && version == gap.first_version())) return false;
+  return std::ranges::none_of(manifest.select_slices({gap.range().begin(), gap.range().end()}, version),
+                              [](const FileSlice& slice) { return slice.file && slice.file->is_lost(); });
 }
 
 }  // namespace
@@ -175,7 +178,8 @@ std::vector<FileSlice> ArchiveManifest::select_readable_slices(const KeyRange& r
 std::vector<Version> ArchiveManifest::list_ignored_refills(Version version) const {
   std::vector<Version> versions;
   for (const proto::ArchiveGap& gap : get_state().gaps()) {
-    if (is_in_import_gap(gap, version) && can_ignore_refill(gap, version)) versions.push_back(gap.first_version());
+    if (is_in_import_gap(gap, version) && can_ignore_refill(*this, gap, version))
+      versions.push_back(gap.first_version());
   }
   return versions;
 }
@@ -183,7 +187,7 @@ std::vector<Version> ArchiveManifest::list_ignored_refills(Version version) cons
 std::vector<proto::ArchiveGap> ArchiveManifest::list_uncopied_imports(Version version) const {
   std::vector<proto::ArchiveGap> gaps;
   for (const proto::ArchiveGap& gap : get_state().gaps()) {
-    if (is_in_import_gap(gap, version) && !can_ignore_refill(gap, version)) gaps.push_back(gap);
+    if (is_in_import_gap(gap, version) && !can_ignore_refill(*this, gap, version)) gaps.push_back(gap);
   }
   return gaps;
 }

@@ -63,6 +63,22 @@ TEST_F(StagedRowsTest, UncopiedExactRefillKeepsItsRange) {
   EXPECT_EQ(restore_rows(*open_reader(), version).value(), compute_rows(get_whole_key_space(), version));
 }
 
+TEST_F(StagedRowsTest, ExactRefillOfRangeThatArchiveLacksIsAnUncopiedImport) {
+  set_row("outside", "value");
+  ASSERT_TRUE(flush_log());
+  proto::BackupFile lost_file;
+  lost_file.set_begin(range_.begin);
+  lost_file.set_end(range_.end);
+  lost_file.set_version(version);
+  lost_file.set_is_lost(true);
+  ASSERT_TRUE(writer->add_row_file(lost_file, "") && writer->publish_row_files());
+  import_rows(range_, {{"p/old", "value"}}, kJobId, proto::ImportJob::EXACT_REFILL);
+  const Version refill_version = version;
+  commit_batch({pack_mutation(MutationType::clear, "outside") + pack_mutation(MutationType::set, "p/new", "value")});
+  ASSERT_TRUE(flush_log());
+  EXPECT_EQ(open_reader()->find_whole_commit_version(version).value(), refill_version);
+}
+
 TEST_F(StagedRowsTest, WholeCommitsEndBeforeTheBatchThatWritesToAnUncopiedImport) {
   import_rows(range_, rows_);
   set_row("outside", "value");
