@@ -21,6 +21,8 @@ DEFAULT_PORT = 7100
 LOG_MEMBER_COUNT = 3
 CLOCK_MARGIN_SECONDS = 0.1
 ROLE_QUERY_SECONDS = 0.15
+MIN_BALANCED_SECONDS = 3
+BALANCE_TIMEOUT_SECONDS = 300
 
 
 def parse_address(host: str) -> str:
@@ -103,6 +105,21 @@ class Machine:
     def wait_until_healthy(self) -> None:
         command = [self.options.binary, "wait", "--addresses", ",".join(self.options.nodes)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def wait_until_balanced(self) -> None:
+        """Returns once no shard has been moving for a while. A load through commits leaves its rows on few servers."""
+        command = [self.options.binary, "status", "--addresses", ",".join(self.options.nodes), "--json"]
+        move_time = time.monotonic()
+
+        def is_balanced() -> bool:
+            nonlocal move_time
+            time.sleep(1)
+            tables = json.loads(subprocess.run(command, capture_output=True).stdout or "{}").get("tables")
+            if not tables or any(table.get("incoming_shard_count") for table in tables):
+                move_time = time.monotonic()
+            return time.monotonic() - move_time >= MIN_BALANCED_SECONDS
+
+        wait_until(is_balanced, "the end of all shard moves", BALANCE_TIMEOUT_SECONDS)
 
     def start_bench(self, *arguments: object) -> subprocess.Popen[str]:
         """Starts this machine's part of `tillerkv bench`. That of a table machine has an empty report."""

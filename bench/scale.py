@@ -127,6 +127,8 @@ class Participant:
             seconds = self.run_bulk_step("load", "--load-only", *bulk_options)["seconds"]
             if seconds > plan.max_load_seconds:
                 self.missed_goals.append(f"load: {seconds} s; expected at most {plan.max_load_seconds}")
+            if self.is_coordinator:
+                self.machine.wait_until_balanced()
         for phase in plan.phases:
             if phase.label in options.steps:
                 self.run_phase(phase, plan, data_options)
