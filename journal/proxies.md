@@ -71,6 +71,12 @@ A run at full size must therefore first replace the log members and the likely l
 | A large commit through the proxy, until its probe is overdue | By reading, it is sent twice and delays the proxy's other nodes | The rule for bulk traffic |
 | Evaluating `ContactClock` at most every 2 ms | Not kept. Heartbeats arrive in bursts through a proxy, so the clock would lag a whole interval | |
 
+## Compressed requests
+
+At 300,000 commits/s the leader receives about 140 MB/s, half of what these machines carry in both directions. A node therefore compresses each batch with LZ4 once the leader paces it or names a proxy, that is from ten active nodes on, and the leader's I/O threads expand it.
+With 12 nodes on one machine, cached sessions and 150 actions in flight, so with batches of very few commits, the nodes sent 390 bytes for each commit instead of 471 with random values, and 246 instead of 472 with JSON. That is one verified run of each.
+The machine was too busy to measure the CPU cost. Compressing whole frames in the proxy would find more repeated keys, but would leave the direct path out, and was not built.
+
 ## What still grows with the node count
 
 Each node measures its direct round trip about twice a second, and gets an announcement when the log's rate, its credits or the silent leases change: once a second, or ten times under a backlog. With 200 nodes that is 1,000 to 3,000 messages/s.

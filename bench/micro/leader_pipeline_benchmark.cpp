@@ -13,9 +13,9 @@
 #include "common/logging.h"
 #include "leader/pipeline/commit_pipeline.h"
 #include "leader/role/peer_service.h"
+#include "leader/role/request_list.h"
 #include "protocol/channel.h"
 #include "protocol/commit_encoding.h"
-#include "protocol/request_list.h"
 #include "runtime/posix_host.h"
 
 namespace tillerkv::bench {

@@ -1,7 +1,7 @@
 #include "node/leader_sender.h"
 
 #include "common/logging.h"
-#include "protocol/request_list.h"
+#include "leader/role/request_list.h"
 
 namespace tillerkv {
 
@@ -22,6 +22,8 @@ void LeaderSender::set_link(Link* link) {
 
 void LeaderSender::set_rules(const proto::BatchRules& rules) {
   peer_id_ = rules.peer_id();
+  // Only many nodes can fill the leader's link, and they have CPU time to spare.
+  should_compress_ = rules.direct_interval_us() != 0 || !rules.proxy_address().empty();
   if (rules.proxy_address() == (proxy_ ? proxy_->get_address() : "")) return;
   const bool was_proxied = is_proxied();
   proxy_.reset();
@@ -41,6 +43,7 @@ void LeaderSender::set_rules(const proto::BatchRules& rules) {
 void LeaderSender::start_path() {
   ++path_number_;
   get_batch().Clear();
+  request_list_.clear();
   pacer_.discard_frame();
 }
 
@@ -56,7 +59,7 @@ void LeaderSender::send_message(const proto::Message& message, std::uint32_t con
   if (!peer_id_) return link_->send_message(message);
   proto::RequestBatch& batch = get_batch();
   if (message.has_encoded_commit()) {
-    append_listed_request(*batch.mutable_requests(), {connection_id, message.encoded_commit()});
+    append_listed_request(request_list_, {connection_id, message.encoded_commit()});
   } else if (message.has_node_heartbeat()) {
     batch.add_heartbeat_addresses(message.node_heartbeat().address());
   } else if (message.has_peer_report()) {
@@ -72,6 +75,7 @@ void LeaderSender::send_batch() {
   constexpr std::size_t kMaxRetainedBytes = std::size_t{1} << 20;
   proto::RequestBatch& batch = get_batch();
   batch.set_path_number(path_number_);
+  encode_request_list(request_list_, should_compress_, *batch.mutable_requests());
   if (is_proxied()) {
     batch.set_peer_id(*peer_id_);
     batch.set_incarnation(identity_.incarnation);
@@ -80,7 +84,10 @@ void LeaderSender::send_batch() {
     link_->send_message(frame_);
   }
   batch.Clear();
-  if (batch.requests().capacity() > kMaxRetainedBytes) batch.mutable_requests()->shrink_to_fit();
+  request_list_.clear();
+  for (std::string* buffer : {batch.mutable_requests(), &request_list_}) {
+    if (buffer->capacity() > kMaxRetainedBytes) buffer->shrink_to_fit();
+  }
 }
 
 bool LeaderSender::handle_ping_reply(std::uint64_t id) {

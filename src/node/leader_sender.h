@@ -51,7 +51,9 @@ class LeaderSender {
   std::unique_ptr<ProxyPath> proxy_;
   std::uint64_t path_number_ = 0;
   std::uint64_t path_change_count_ = 0;
+  bool should_compress_ = false;
   proto::Message frame_;
+  std::string request_list_;  // Of the batch in `frame_`.
   FramePacer pacer_;
 };
 

@@ -1,4 +1,3 @@
-find_library(lz4_LIBRARY liblz4.a REQUIRED)
 
 add_subdirectory(client)
 add_subdirectory(rows)

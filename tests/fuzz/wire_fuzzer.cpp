@@ -1,9 +1,9 @@
 // Sends messages to a running simulated cluster. No message may crash a server. Messages that a client may send must
 // also leave the cluster able to commit; those on the other services carry a server's authority, and can stop it.
+#include "leader/role/request_list.h"
 #include "protocol/commit_encoding.h"
 #include "protocol/log_record.h"
 #include "protocol/operations.h"
-#include "protocol/request_list.h"
 #include "protocol/topology.h"
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/simulation/harness/simulation.h"
@@ -54,7 +54,9 @@ std::string consume_string(FuzzedDataProvider& input, const FieldDescriptor& fie
     proto::CommitRequest request;
     request.set_mutations(consume_mutations(input));
     append_listed_request(bytes, {.connection_id = 1, .encoded = encode_commit_request(request)});
-    return bytes + consume_key(input);
+    std::string encoded;
+    encode_request_list(bytes, input.ConsumeBool(), encoded);
+    return consume_key(input) + encoded + consume_key(input);
   }
   if (field.name() == "reads" || field.name() == "keys") {
     for (int count = 2 * input.ConsumeIntegralInRange(0, 2); count > 0; --count)

@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "protocol/request_list.h"
+#include "leader/role/request_list.h"
 #include "wire.pb.h"
 
 namespace tillerkv {
@@ -26,9 +26,12 @@ void split_requests(const proto::RequestBatch& batch, std::vector<BatchPart>& pa
     set_fields(*frame.mutable_request_batches()->mutable_batches(0), message);
     add_part(frame, message, parts);
   };
-  for (ByteReader reader(batch.requests()); !reader.is_at_end();) {
+  std::string buffer;
+  for (ByteReader reader(decode_request_list(batch.requests(), buffer).value_or("")); !reader.is_at_end();) {
     add_request_part([request = read_listed_request(reader)](proto::RequestBatch& part, proto::Message& message) {
-      append_listed_request(*part.mutable_requests(), request);
+      std::string list;
+      append_listed_request(list, request);
+      encode_request_list(list, /*may_compress=*/false, *part.mutable_requests());
       message.set_encoded_commit(std::string(request.encoded));
     });
   }

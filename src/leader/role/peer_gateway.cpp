@@ -1,7 +1,7 @@
 #include "leader/role/peer_gateway.h"
 
 #include "common/logging.h"
-#include "protocol/request_list.h"
+#include "leader/role/request_list.h"
 
 namespace tillerkv {
 namespace {
@@ -95,7 +95,10 @@ Result<void> PeerGateway::handle_batches(Kind kind, ChannelId id, proto::Message
     }
     if (batch.path_number() == 0) continue;
     inbound_.push_item(Sender{path, batch.path_number(), batch.peer_id(), batch.incarnation()});
-    for (ByteReader reader(batch.requests()); !reader.is_at_end();) {
+    std::string buffer;
+    const Result<std::string_view> list = decode_request_list(batch.requests(), buffer);
+    RETURN_IF_ERROR(list);
+    for (ByteReader reader(*list); !reader.is_at_end();) {
       const ListedRequest request = read_listed_request(reader);
       if (!reader.is_valid()) return make_error(ErrorCode::protocol_error, "the list of requests is truncated");
       handle_request(path, request.encoded, request.connection_id);
