@@ -150,6 +150,7 @@ void LeaseRenewer::handle_reply(Path& path, const proto::CommitReply& reply) {
   path.is_awaiting_confirmation = false;
   if (const auto lease = leases_.find(reply.id()); lease != leases_.end()) {
     lease->second.confirmed_call_count = lease->second.sent_call_count;
+    if (!reply.lease_row().empty()) return;
     *lease->second.confirmed_time = std::max(lease->second.confirmed_time->load(), send_time);
   }
 }

@@ -55,6 +55,7 @@ void LeaseTable::finish_load() {
 void LeaseTable::rebuild_leases() {
   leases_.clear();
   live_ids_.clear();
+  live_tokens_.clear();
   ended_bytes_ = 0;
   newest_ids_.clear();
   head_.Clear();
@@ -72,12 +73,15 @@ void LeaseTable::apply_row(std::string_view key, const Value& value) {
   } else if (key.starts_with(kLeaseRowPrefix)) {
     const std::uint64_t lease_id = decode_key_number(kLeaseRowPrefix, key);
     Lease& lease = leases_[lease_id];
-    live_ids_.erase(lease_id);
+    if (live_ids_.erase(lease_id) != 0) live_tokens_.extract(lease.row.token());
     ended_bytes_ -= lease.count_ended_bytes();
     if (value) {
       lease.row = decode_row<proto::OwnerLeaseRow>(*value);
       ended_bytes_ += lease.count_ended_bytes();
-      if (lease.is_live()) live_ids_.insert(lease_id);
+      if (lease.is_live()) {
+        live_ids_.insert(lease_id);
+        live_tokens_.insert(lease.row.token());
+      }
       std::uint64_t& newest_id = newest_ids_[lease.row.name()];
       newest_id = std::max(newest_id, lease_id);
     } else {

@@ -55,6 +55,7 @@ class LeaseTable {
     const Lease* lease = find_lease(lease_id);
     return lease != nullptr && lease->is_live();
   }
+  bool has_live_token(std::uint64_t token) const { return live_tokens_.contains(token); }
   const std::set<std::uint64_t>& get_live_ids() const { return live_ids_; }
   std::size_t get_ended_bytes() const { return ended_bytes_; }
   Version get_removed_open_version() const { return head_.removed_open_version(); }
@@ -89,6 +90,7 @@ class LeaseTable {
   // The decoded rows, after all changes.
   absl::flat_hash_map<std::uint64_t, Lease> leases_;
   std::set<std::uint64_t> live_ids_;
+  std::multiset<std::uint64_t> live_tokens_;
   std::size_t ended_bytes_ = 0;
   std::map<std::string, std::uint64_t> newest_ids_;  // By name. Absent once that lease's row is removed.
   proto::OwnerLeaseHead head_;

@@ -37,6 +37,17 @@ bool precedes_batch(const proto::AdminRequest& request) {
   return is_membership_request(request) || request.restore().step() == proto::AdminRequest::Restore::PROMOTE;
 }
 
+// The holder may not yet know of the lease's end. An error would instead make it search for other paths.
+PendingReply make_renewal_reply(const RequestView& request, const LeaseTable& leases) {
+  PendingReply reply{.id = request.id};
+  if (leases.is_loaded() && leases.has_live_token(request.ownership->token())) return reply;
+  proto::OwnerLeaseRow row;
+  row.set_token(request.ownership->token());
+  reply.other_fields = std::make_unique<proto::CommitReply>();
+  reply.other_fields->set_lease_row(row.SerializeAsString());
+  return reply;
+}
+
 }  // namespace
 
 CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows, Administration& administration,
@@ -123,7 +134,8 @@ bool CommitPipeline::try_handle_at_once(PendingRequest& pending) {
   if (request.kind == Request::RENEW_LEASE) {
     lease_expiry_.renew_lease(request.ownership->token(), loop_.get_time(), request.ownership->send_time_us());
     // The client looks for other paths only while it gets no reply, so a deposed leader must send none.
-    validations_.emplace_back(log_.confirm_lease(), HeldReply{pending.origin, {.id = request.id}});
+    validations_.emplace_back(log_.confirm_lease(),
+                              HeldReply{pending.origin, make_renewal_reply(request, resolver_.get_leases())});
     return true;
   }
   if (is_plain_validation(request) && !read_checks_.should_hold_request(pending)) {

@@ -39,5 +39,46 @@ TEST_F(LeaseConfirmationTest, LeaseIsConfirmedAgainAfterAnOutage) {
   EXPECT_FALSE(engine.lease.is_confirmed());
 }
 
+// The engine's watch of the lease's row stalls, while its renewals reach the leader.
+class StalledLeaseWatchTest : public OwnerLeaseFixture {
+ protected:
+  void SetUp() override {
+    OwnerLeaseFixture::SetUp();
+    start_nodes();
+  }
+
+  void stall_watches(const Machine& node) {
+    for (const Machine& table : get_cluster().get_tables()) {
+      get_network().set_partitioned(node.address, table.address, true);
+    }
+  }
+};
+
+TEST_F(StalledLeaseWatchTest, ExpiredLeaseIsNotConfirmedAgain) {
+  const Engine& paused = start_engine(get_follower());
+  const Engine& survivor = start_engine(get_leader());
+  const Session session = claim_actor(paused, "actor");
+  paused.host->set_paused(true);
+  stall_watches(get_follower());
+  wait_until([&] { return count_live_leases(survivor) == 1; });
+  paused.host->set_paused(false);
+  for (Duration elapsed{}; elapsed < kTtl; elapsed += 1ms) {
+    run_for(1ms);
+    ASSERT_FALSE(paused.lease.is_confirmed()) << "after " << to_milliseconds(elapsed) << " ms";
+  }
+  EXPECT_FALSE(wait_for(session.get_cached_snapshot()));
+  get_network().heal_partitions();
+}
+
+TEST_F(StalledLeaseWatchTest, RevokedLeaseIsUnconfirmedWithinItsTtl) {
+  const Engine& revoked = start_engine(get_follower());
+  const Engine& survivor = start_engine(get_leader());
+  stall_watches(get_follower());
+  require_value(wait_for(survivor.database.revoke_lease(revoked.lease.get_id())));
+  run_for(kTtl);
+  EXPECT_FALSE(revoked.lease.is_confirmed());
+  get_network().heal_partitions();
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation
