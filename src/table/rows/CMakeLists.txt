@@ -4,10 +4,10 @@ foreach(name rocksdb snappy lz4 zstd bz2 z)
 endforeach()
 tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})
 
-# These four source files intercept functions of RocksDB, and say why. `c++filt` decodes the symbols.
+# These five source files intercept functions of RocksDB, and say why. `c++filt` decodes the symbols.
 function(wrap_rocksdb_symbol macro symbol)
   set_property(SOURCE rocksdb/rocks_defects.cpp rocksdb/damaged_blocks.cpp ingest/level_assignment.cpp
-                      compaction/step_runner.cpp
+                      compaction/step_runner.cpp rocksdb/compression_backoff.cpp
                APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
   target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${symbol})
 endfunction()
@@ -24,4 +24,5 @@ wrap_rocksdb_symbol(ROCKSDB_COMPARE_FILE_BOUNDS _ZN7rocksdb17sstableKeyCompareEP
 wrap_rocksdb_symbol(ROCKSDB_OVERLAPS_COMPACTION _ZNK7rocksdb16ColumnFamilyData26RangeOverlapWithCompactionERKNS_5SliceES3_i)
 wrap_rocksdb_symbol(ROCKSDB_OVERLAPS_LEVEL
                     _ZN7rocksdb7Version24OverlapWithLevelIteratorERKNS_11ReadOptionsERKNS_11FileOptionsERKNS_5SliceES9_iPb)
+wrap_rocksdb_symbol(LZ4_COMPRESS_BLOCK LZ4_compress_fast_continue)
 wrap_rocksdb_symbol(ROCKSDB_CREATE_BLOCK _ZN7rocksdb5BlockC1EONS_13BlockContentsEmPNS_10StatisticsE)
