@@ -1,4 +1,4 @@
-# Four delays of the table servers that break no promise (open)
+# Three delays of the table servers that break no promise (open)
 
 **Found by** models (model-labelled). Each has an expected failure. A model compared them with the manual by reading, and built no fix.
 

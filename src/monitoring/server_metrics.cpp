@@ -165,6 +165,8 @@ std::string format_shard_metrics(const proto::ShardStatus& status) {
                    scrub.disputed_range_count());
   writer.add_value("shard_repaired_files_total", "Files whose damaged blocks were removed.",
                    scrub.damaged_file_count());
+  writer.add_value("shard_row_cache_misses_total", "Keys and scans that were read from files.",
+                   status.row_cache_miss_count());
   writer.add_value("shard_disk_bytes", "Size of the row store.", status.disk_bytes());
   writer.add_value("shard_pinned_bytes", "Disk space that only open snapshots retain.", status.pinned_bytes());
   writer.add_value("shard_max_pinned_bytes", "Above this, the oldest snapshots fail.", status.max_pinned_bytes());

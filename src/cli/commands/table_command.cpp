@@ -209,10 +209,10 @@ void add_table_command(CLI::App& app) {
   command
       .add_option("--marker-dir", options.log.marker_directory, "Directory for the restart marker, preferably on tmpfs")
       ->check(CLI::ExistingDirectory);
-  // Over half of the memory remains for the log, connections and the page cache.
+  // About half of the memory remains for the log, connections and the page cache.
   const std::size_t memory_mib = read_memory_limit_bytes() >> 20;
   arguments->rows.cache_bytes = memory_mib / 4 << 20;
-  arguments->rows.write_buffer_bytes = std::min(arguments->rows.write_buffer_bytes, memory_mib / 32 << 20);
+  arguments->rows.write_buffer_bytes = std::min(arguments->rows.write_buffer_bytes, memory_mib / 20 << 20);
   add_mebibytes_option(command, "--row-cache-mib", arguments->rows.cache_bytes,
                        "Memory for cached rows; by default a quarter of the machine's or the control group's");
   add_mebibytes_option(command, "--write-buffer-mib", arguments->rows.write_buffer_bytes,

@@ -261,6 +261,7 @@ class RocksRowStore final : public RowStore {
     return {.disk_bytes = disk_bytes_,
             .free_disk_bytes = free_bytes,
             .written_bytes = database_.get_written_bytes(),
+            .cache_miss_count = database_.get_cache_miss_count(),
             .is_flush_behind = is_flush_behind(),
             .is_write_stalled = is_write_stalled_,
             .is_preloading_cache = is_preloading_cache_,

@@ -40,7 +40,7 @@ struct RocksRowStoreOptions {
   // Memory for cached rows and file blocks.
   std::size_t cache_bytes = std::size_t{2} << 30;
   // Size at which a write buffer is flushed. At most three buffers exist at a time.
-  std::size_t write_buffer_bytes = std::size_t{512} << 20;
+  std::size_t write_buffer_bytes = std::size_t{1536} << 20;
   // A scan that examines this many keys without finding a row adds that range to the cache of empty ranges.
   std::int64_t min_empty_range_cost = 256;
 };

@@ -65,9 +65,10 @@ struct PinUsage {
 
 struct RowStoreStatistics {
   std::uint64_t disk_bytes = 0;
-  std::uint64_t free_disk_bytes = 0;  // On the file system of the rows; 0 if unknown.
-  std::uint64_t written_bytes = 0;    // By flushes and compactions, since the store was opened.
-  bool is_flush_behind = false;       // Writes will stall once they fill the last buffer.
+  std::uint64_t free_disk_bytes = 0;   // On the file system of the rows; 0 if unknown.
+  std::uint64_t written_bytes = 0;     // By flushes and compactions, since the store was opened.
+  std::uint64_t cache_miss_count = 0;  // Keys and scans that the row cache could not serve, since then.
+  bool is_flush_behind = false;        // Writes will stall once they fill the last buffer.
   bool is_write_stalled = false;
   bool is_preloading_cache = false;  // Reads cost several times as much until the preload ends.
   bool is_out_of_space = false;      // get_space_error returns an error.

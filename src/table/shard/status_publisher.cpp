@@ -108,10 +108,11 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);
   if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());
   status.set_is_preloading_cache(statistics.is_preloading_cache);
+  status.set_row_cache_miss_count(statistics.cache_miss_count);
   status.set_is_write_stalled(statistics.is_write_stalled ||
                               state_.write_start_time.load() < now - kStalledWriteDuration);
   status.set_is_flush_stalled(state_.flush_start_time.load() < now - kStalledFlushDuration);
-  status.set_is_purging(now < state_.purge_expiry_time.load());
+  status.set_is_purging(state_.is_purging(now));
   status.set_is_copying_staged_files(state_.is_copying_staged_files);
   status.set_utilization(state_.utilization);
   status.set_copied_bytes(state_.copied_bytes);

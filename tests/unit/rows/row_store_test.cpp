@@ -166,6 +166,31 @@ TEST_F(RowStoreTest, ReclaimsSpaceOfOverwrittenRows) {
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < 20 * kRowCount * kValueBytes; }));
 }
 
+TEST_F(RowStoreTest, CountsReadsThatRowCacheCannotServe) {
+  for (const bool has_cache : {true, false}) {
+    if (!has_cache) options_.cache_bytes = 0;
+    reopen_store(/*should_erase=*/true);
+    write_version(1, pack_rows(0, 1000, MutationType::set, std::string(1000, 'v')));
+    require_success(store_->flush_writes());
+    reopen_store();
+    ASSERT_TRUE(wait_until([&] { return !store_->get_statistics().is_preloading_cache; }));
+    read_value(*store_, make_key(1), 1);
+    scan_range(*store_, {make_key(2), make_key(5)}, 1);
+    EXPECT_EQ(store_->get_statistics().cache_miss_count, has_cache ? 0 : 2);
+  }
+}
+
+TEST_F(RowStoreTest, ResumesCompressionSoonAfterIncompressibleRows) {
+  constexpr std::size_t kValueBytes = 4096;
+  reopen_store();
+  write_version(1, pack_rows(0, 100, MutationType::set, make_random_value(kValueBytes)));
+  write_version(1, pack_rows(100, 200, MutationType::set, std::string(kValueBytes, 'v')));
+  require_success(store_->flush_writes());
+  const std::uint64_t bytes = store_->estimate_size({make_key(100), "z"});
+  EXPECT_GT(bytes, 4 * kValueBytes) << "no block was skipped";
+  EXPECT_LT(bytes, 20 * kValueBytes);
+}
+
 TEST_F(RowStoreTest, SplitsRangeNearMiddle) {
   reopen_store();
   EXPECT_EQ(store_->find_split_key({"", "z"}), "");

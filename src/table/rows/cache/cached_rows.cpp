@@ -62,6 +62,7 @@ class CachedRows::Cursor final : public LayerCursor {
   void find_segment() {
     const bool is_short_scan = ++segment_count_ <= kMaxUsedSegmentsPerScan;
     segment_ = cached_rows_.cache_.find_segment({key_, scan_.is_reverse, is_short_scan});
+    if (!segment_) cached_rows_.count_miss();
     if (!segment_ && is_short_scan) segment_ = cached_rows_.load_range(view_, scan_.begin, scan_.end);
     if (!segment_ || segment_.get_version() > scan_.version) {
       database_cursor_ = view_.flushed->newest_rows->create_cursor(scan_);

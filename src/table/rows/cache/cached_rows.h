@@ -15,6 +15,8 @@ class CachedRows {
   explicit CachedRows(std::size_t capacity_bytes) : cache_(capacity_bytes) {}
 
   RowCache& get_cache() { return cache_; }
+  void count_miss() { miss_count_.fetch_add(1, std::memory_order_relaxed); }
+  std::uint64_t get_miss_count() const { return miss_count_; }
 
   // Stores the state of `key` in the flushed rows of `view`.
   void fill_row(const ReadView& view, const HashedKey& key, const RowVersion& row);
@@ -40,6 +42,7 @@ class CachedRows {
   RowCache cache_;
   // By the size of the common prefix of the bounds: recent loads that failed, less those that succeeded.
   std::array<std::atomic<int>, 64> failure_counts_{};
+  alignas(64) std::atomic<std::uint64_t> miss_count_ = 0;
 };
 
 }  // namespace tillerkv

@@ -382,6 +382,7 @@ Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& ke
 Result<void> RowDatabase::append_flushed_value(const ReadView& view, const HashedKey& key, Version version,
                                                RowSegment& segment, ValueBuilder& value, bool uses_cache) {
   if (uses_cache && !segment.contains_key(key.bytes)) segment = get_cache().find_segment({key.bytes});
+  if (uses_cache && !segment) cached_rows_.count_miss();
   if (segment) {
     // The cache may already include the deltas of a buffer.
     if (const RowVersion row = segment.find_row(key.bytes);

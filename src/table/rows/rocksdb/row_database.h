@@ -71,6 +71,7 @@ class RowDatabase {
   std::uint64_t estimate_size(std::string_view begin, std::string_view end) const;
   std::string find_split_key(const KeyRange& range) const;
   std::uint64_t get_written_bytes() const;
+  std::uint64_t get_cache_miss_count() const { return cached_rows_.get_miss_count(); }
   // Estimates whether the buffers delete more bytes of flushed rows than they add. Requires: no thread writes to them.
   bool do_buffers_shrink_rows(const ReadView& view) const;
 
