@@ -30,6 +30,18 @@ Before, such a version lacked the range.
 My first rule ignored every exact refill. A model acting as tester (model-labelled) showed half of a trade with an archive that had copied the range while it was lost. Such a refill now counts as an uncopied import.
 It is the one case in which the loss of the cluster beside a running writer costs later commits, and only until the command has succeeded.
 
+## The cost
+
+The copy has moved, so the command takes about as long as before, but its range stays reserved during the copy. These are the seconds of `import` beside a writer with a local directory,
+alternately on one shared and overloaded machine, with values whose sizes follow a Pareto distribution.
+
+| Input | 0.4.0 | Now |
+| --- | --- | --- |
+| 100 rows | 0.99, 1.01, 1.00 | 1.29, 0.98, 0.98 |
+| 200,000 rows, 112 MiB | 3.97, 3.71, 3.51 | 4.02, 3.73, 4.08 |
+
+The writer copies one job at a time, so a large import delays a later one. Neither S3 nor a large cluster was measured.
+
 ## Beside a stopped writer
 
 The command succeeds, and its result says that the rows are not archived. A recovery from that archive has one rule: it ends before the first batch that writes to an uncopied range.
@@ -55,5 +67,5 @@ and the production writer, follower, restores and promotion run unchanged. A kil
 | The end before the first write to an uncopied range | 9 |
 | Replay only after a file's version | 1 |
 
-It found one old bug in its first 200 seeds: [a probe file that blocked the writer's start](bugs/writer-start-blocked-by-its-probe.md).
+The last run of 1,504 seeds passed. It found one old bug in its first 200 seeds: [a probe file that blocked the writer's start](bugs/writer-start-blocked-by-its-probe.md).
 It does not run forced refills, restores in parts, or damaged files of the archive.
