@@ -17,6 +17,8 @@ constexpr int kTicksPerIdleTimeout = 8;
 constexpr int kKeepalivesPerIdleTimeout = 4;
 constexpr Duration kMinTickInterval = 5ms;
 constexpr std::size_t kMaxQueuedBytes = 4 * kMaxFrameBytes;
+// More than this fills several packets anyway.
+constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 10;
 constexpr std::size_t kMaxHelloBytes = 4096;
 constexpr std::size_t kMaxClientFrameBytes = kMaxPackedListBytes + kMaxHelloBytes;
 constexpr std::size_t kMaxClientQueuedBytes = std::size_t{64} << 20;
@@ -42,7 +44,8 @@ proto::Message create_ping(std::uint64_t id) {
 
 Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const Identity& identity,
                  Duration idle_timeout, Role required_role, Handlers handlers)
-    : connection_(std::move(connection)),
+    : loop_(loop),
+      connection_(std::move(connection)),
       callbacks_(std::make_shared<Callbacks>(std::move(handlers))),
       cluster_id_(identity.cluster_id),
       zone_(identity.zone),
@@ -82,7 +85,30 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
 
 Channel::~Channel() { callbacks_->is_channel_destroyed = true; }
 
+void Channel::send_paced_message(const proto::Message& message, Duration interval) {
+  if (interval == Duration::zero() || !connection_) return send_message(message);
+  const Instant now = loop_.get_time();
+  if (now >= paced_write_time_ + interval || connection_->get_queued_bytes() >= kMaxHeldBytes) {
+    paced_write_time_ = now;
+    return send_message(message);
+  }
+  if (!release_timer_) release_timer_ = loop_.create_timer([this] { release_output(); });
+  if (!release_timer_->is_pending()) {
+    count_probe("channel_output_held");
+    release_timer_->start(paced_write_time_ + interval - now);
+    connection_->hold_output(true);
+  }
+  send_frame(message);
+}
+
+void Channel::release_output() {
+  release_timer_->cancel();
+  paced_write_time_ = loop_.get_time();
+  if (connection_) connection_->hold_output(false);
+}
+
 void Channel::send_message(const proto::Message& message) {
+  if (release_timer_ && release_timer_->is_pending()) release_output();
   if (!message.has_commit_request()) return send_frame(message);
   proto::Message encoded;
   encoded.set_encoded_commit(encode_commit_request(message.commit_request()));

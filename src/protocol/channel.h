@@ -62,6 +62,8 @@ class Channel : private ConnectionHandler {
   // Does nothing after the channel has closed. A peer that does not read its messages is disconnected.
   // A commit_request arrives as an encoded_commit.
   void send_message(const proto::Message& message);
+  // The same, but small messages wait until `interval` has passed since the last such write, or for a send_message.
+  void send_paced_message(const proto::Message& message, Duration interval);
 
   bool is_open() const { return peer_.has_value() && connection_; }
   // Requires an earlier handle_open.
@@ -88,6 +90,7 @@ class Channel : private ConnectionHandler {
   };
 
   void send_frame(const proto::Message& message);
+  void release_output();
   void handle_frame(std::string_view payload) override;
   void handle_invalid_frame(const Error& error) override { send_close_reason(error); }
   void handle_close(const Error& error) override;
@@ -104,6 +107,7 @@ class Channel : private ConnectionHandler {
   void send_close_reason(const Error& error);
   void close_with_error(const Error& error);
 
+  EventLoop& loop_;
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<Callbacks> callbacks_;
   std::string cluster_id_;
@@ -116,6 +120,8 @@ class Channel : private ConnectionHandler {
   Role peer_role_ = Role::read_only;
   std::optional<proto::Hello> peer_;
   std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> release_timer_;  // Null until needed. Pending while the output is held.
+  Instant paced_write_time_;
   Duration initial_idle_timeout_;
   Duration idle_timeout_;
   Duration tick_interval_;

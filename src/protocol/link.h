@@ -18,6 +18,9 @@ class Link {
   void send_message(const proto::Message& message) {
     if (is_open()) channel_->send_message(message);
   }
+  void send_paced_message(const proto::Message& message, Duration interval) {
+    if (is_open()) channel_->send_paced_message(message, interval);
+  }
   // Skips the rest of the backoff, when the peer is known to be up.
   void connect_now();
 

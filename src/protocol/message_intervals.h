@@ -1,14 +1,17 @@
 // Each class of periodic message has a fixed budget for each process, so its interval grows with the cluster. The
 // timeouts that depend on a class derive from its interval here. See journal/message-budgets.md.
 //
-//   Class                  Process      Messages/s
-//   -----                  -------      ----------
-//   Log batches            Log member   3,000
-//   Periodic notices       Log member   1,000
-//   Keepalives             Any          400 for notices, 400 between nodes, and 63 for each connection to every shard
-//   replica Statuses               Leader       1,000 Subscription updates   Table server 3,000 Subscription points
-//   Node         500, and 1,000 from a table server Progress checks        Node         500, and 2,000 to a table
-//   server
+//   Class                  Process       Messages/s
+//   -----                  -------       ----------
+//   Log batches            Log member    3,000
+//   Periodic notices       Log member    1,000
+//   Keepalives             Any           400 for notices, 400 between nodes, and 63 for each connection to all replicas
+//   Statuses               Leader        1,000
+//   Reads                  Table server  10,000 writes, once it answers slowly
+//   Subscription requests  Table server  10,000 writes
+//   Subscription updates   Table server  3,000
+//   Subscription points    Node          500, and 1,000 from a table server
+//   Progress checks        Node          500, and 2,000 to a table server
 #pragma once
 
 #include <algorithm>
@@ -28,6 +31,8 @@ inline constexpr int cluster_size_factor = 1;
 
 // With fewer table servers, each of three log members has at most one remote follower, which needs no FollowerHub.
 inline constexpr int kMinServerCountForHub = 7;
+// Fewer nodes send a replica so many requests each that these share their packets anyway.
+inline constexpr int kMinPacedNodeCount = 32;
 inline constexpr Duration kMinNoticeInterval = 100ms;
 inline constexpr Duration kMinStatusInterval = 20ms;
 inline constexpr Duration kMinPointInterval = 100ms;
@@ -71,6 +76,18 @@ constexpr Duration compute_read_idle_timeout(ClusterSize size) {
 // The same for a node's connection to a standby, or to a leader that it reaches through a proxy.
 constexpr Duration compute_peer_idle_timeout(ClusterSize size) {
   return std::min(enable_from_version_5(size, size.node_count * 20ms), kMaxExtendedIdleTimeout);
+}
+
+// Returns the least time between two writes of a node's reads to one replica, which answers them after `latency`. A
+// replica that packets saturate becomes slower, and so receives fewer. One that keeps up delays hardly any read.
+constexpr Duration compute_read_write_interval(ClusterSize size, Duration latency) {
+  return size.node_count < kMinPacedNodeCount ? Duration::zero()
+                                              : std::min<Duration>(latency / 2, size.node_count * 100us);
+}
+
+// The same for the requests that add and cancel subscriptions.
+constexpr Duration compute_subscription_write_interval(ClusterSize size) {
+  return size.node_count < kMinPacedNodeCount ? Duration::zero() : size.node_count * 100us;
 }
 
 // Returns the time between two unrequested statuses of an active table server.

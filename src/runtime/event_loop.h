@@ -79,6 +79,8 @@ class Connection {
   virtual void set_handler(ConnectionHandler& handler) = 0;
   // Buffers one frame, also before the connection is established. The frames of one loop iteration share one write.
   virtual void send_frame(const google::protobuf::MessageLite& message) = 0;
+  // While set, send_frame starts no write, so that the frames of several iterations share one.
+  virtual void hold_output(bool /*is_held*/) {}
   // Bytes that are buffered and not yet written.
   virtual std::size_t get_queued_bytes() const = 0;
   // Total bytes received, including those of an incomplete frame.

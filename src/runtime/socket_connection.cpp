@@ -84,7 +84,12 @@ void SocketConnection::send_frame(const google::protobuf::MessageLite& message) 
     message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(bytes + offset + sizeof(length)));
     return new_size;
   });
-  if (socket_.is_open() && !is_write_blocked_) schedule_flush();
+  if (socket_.is_open() && !is_write_blocked_ && !is_output_held_) schedule_flush();
+}
+
+void SocketConnection::hold_output(bool is_held) {
+  is_output_held_ = is_held;
+  if (!is_held && socket_.is_open() && !is_write_blocked_ && get_queued_bytes() > 0) schedule_flush();
 }
 
 void SocketConnection::handle_events(std::uint32_t events) {

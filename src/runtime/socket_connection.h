@@ -24,6 +24,7 @@ class SocketConnection final : public Connection {
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   void send_frame(const google::protobuf::MessageLite& message) override;
+  void hold_output(bool is_held) override;
   std::size_t get_queued_bytes() const override {
     return plaintext_output_.size() + output_.size() - written_bytes_ + backlog_bytes_ + deferred_bytes_;
   }
@@ -83,6 +84,7 @@ class SocketConnection final : public Connection {
   std::uint64_t received_bytes_ = 0;
   ConnectPhase connect_phase_ = ConnectPhase::complete;
   bool is_flush_scheduled_ = false;
+  bool is_output_held_ = false;
   bool is_write_blocked_ = false;
   bool is_output_closed_ = false;
 };

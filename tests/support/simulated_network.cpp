@@ -101,10 +101,13 @@ class SimulatedNetwork::SimulatedConnection : public Connection {
 
   void send_frame(const google::protobuf::MessageLite& message) override {
     if (!socket_->loop) return;
-    if (socket_->output.empty()) {
-      socket_->loop->schedule_output([&network = network_, socket = socket_] { network.write_output(socket); });
-    }
+    if (socket_->output.empty() && !is_output_held_) schedule_output();
     socket_->output_bytes += socket_->output.emplace_back(message.SerializeAsString()).size();
+  }
+
+  void hold_output(bool is_held) override {
+    if (std::exchange(is_output_held_, is_held) && !is_held && socket_->loop && !socket_->output.empty())
+      schedule_output();
   }
 
   std::size_t get_queued_bytes() const override {
@@ -123,9 +126,14 @@ class SimulatedNetwork::SimulatedConnection : public Connection {
   Role get_peer_role() const override { return Role::server; }
 
  private:
+  void schedule_output() {
+    socket_->loop->schedule_output([&network = network_, socket = socket_] { network.write_output(socket); });
+  }
+
   SimulatedNetwork& network_;
   SocketPtr socket_;
   SocketPtr peer_;
+  bool is_output_held_ = false;
 };
 
 proto::Message::BodyCase SimulatedFrame::get_type() const {

@@ -1,6 +1,7 @@
 #include "table/client/subscription_router.h"
 
 #include "common/test_hooks.h"
+#include "protocol/message_intervals.h"
 
 namespace tillerkv {
 namespace {
@@ -55,7 +56,12 @@ void SubscriptionRouter::cancel_subscriptions(std::uint64_t client_id, std::uint
   proto::Message message;
   message.mutable_subscription_request()->set_stream_id(stream_id);
   message.mutable_subscription_request()->set_cancelled_ids(std::string(ids));
-  stream.replica->channel->send_message(message);
+  send_paced_request(*stream.replica, message);
+}
+
+void SubscriptionRouter::send_paced_request(Replica& replica, const proto::Message& message) const {
+  replica.channel->send_paced_message(
+      message, compute_subscription_write_interval(directory_.get_identity().context->get_size()));
 }
 
 void SubscriptionRouter::request_update(std::uint64_t client_id, std::uint64_t stream_id, Version version) {
@@ -117,7 +123,7 @@ void SubscriptionRouter::add_subscriptions(std::uint64_t client_id, std::string_
     proto::Message message;
     message.mutable_subscription_request()->set_stream_id(stream_id);
     message.mutable_subscription_request()->set_subscriptions(std::move(batch.subscriptions));
-    streams_.at(stream_id).replica->channel->send_message(message);
+    send_paced_request(*streams_.at(stream_id).replica, message);
   }
   listener_.handle_routes(client_id, routes);
 }

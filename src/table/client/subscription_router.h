@@ -36,6 +36,7 @@ class SubscriptionRouter : public SubscriptionSource {
   // For one request: the replica of each shard index, or null.
   using ReplicaSelection = std::map<int, Replica*>;
 
+  void send_paced_request(Replica& replica, const proto::Message& message) const;
   void end_client_streams(std::uint64_t client_id);
   Replica* select_replica(int shard_index, ReplicaSelection& selection);
   // Returns the replica for the beginning of the range, or null. Adds the keys at which another replica must take over.

@@ -114,6 +114,41 @@ TEST_F(MessageBudgetTest, RareStatusesDoNotLimitCommitRate) {
   for (Future<Version>& commit : commits) EXPECT_TRUE(is_success(wait_for(std::move(commit))));
 }
 
+// Each node stands for 70, so that it writes to a slow replica every 21 ms.
+TEST_F(MessageBudgetTest, ReadsShareWritesOnlyWhileReplicasAreSlow) {
+  constexpr int kReadCount = 1000;
+  ClusterOptions options = get_default_options();
+  options.size_factor = 70;
+  options.zone_count = 3;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower(), /*has_one_address=*/true);
+  const auto count_writes = [&] {
+    std::set<std::pair<std::string, Duration>> writes;  // The frames of one write arrive at the same time.
+    intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+      if (frame.service == Service::shard && frame.get_type() == Message::kReadRequest) {
+        writes.emplace(frame.target_address, get_time());
+      }
+      return false;
+    });
+    std::vector<Future<std::optional<std::string>>> reads;
+    for (; reads.size() < kReadCount; run_for(1ms)) {
+      reads.push_back(database.begin({.allow_stale = true}).get("key"));
+    }
+    release_frames();
+    for (auto& read : reads) EXPECT_TRUE(is_success(wait_for(std::move(read))));
+    return writes.size();
+  };
+  EXPECT_GE(count_writes(), kReadCount);
+
+  for (const Machine& table : get_cluster().get_tables()) {
+    table.host->set_loop_delay({.minimum = 30ms, .maximum = 30ms});
+  }
+  count_writes();
+  // Each of three replicas gets a write in every 15 to 21 ms, and its probes.
+  EXPECT_LT(count_writes(), kReadCount / 3);
+  for (const Machine& table : get_cluster().get_tables()) table.host->set_loop_delay(options.loop_delay);
+}
+
 TEST_F(MessageBudgetTest, ReadEndsLongIdleTimeoutOfSilentReplica) {
   ClusterOptions options = get_default_options();
   options.size_factor = 100;

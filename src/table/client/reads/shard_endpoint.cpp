@@ -37,11 +37,18 @@ ShardEndpoint::ShardEndpoint(EventLoop& loop, const Identity& identity, const Ha
                                 return connection.link->take_transfer_progress();
                               }) > 0;
                      },
-                 .get_fixed_cost = [this] { return 2 * get_follow_interval(); },
+                 .get_fixed_cost = [this] { return 2 * get_pacing_delay(); },
                  .owes_reply = [this] { return in_flight_count_ > 0; }}),
       backoff_(kBackoff) {}
 
-Duration ShardEndpoint::get_follow_interval() const { return compute_follow_interval(identity_.context->get_size()); }
+Duration ShardEndpoint::get_write_interval() const {
+  return compute_read_write_interval(identity_.context->get_size(), latency_);
+}
+
+// The write interval is at most half of the latency, which includes it.
+Duration ShardEndpoint::get_pacing_delay() const {
+  return compute_follow_interval(identity_.context->get_size()) + 3 * get_write_interval();
+}
 
 void ShardEndpoint::handle_suspicion_change() {
   if (!is_suspected()) return;
@@ -106,7 +113,7 @@ ShardEndpoint::ReadConnection& ShardEndpoint::select_connection(Instant now) {
   for (ReadConnection& connection : connections_) {
     if (!connection.link->is_open()) continue;
     const std::int64_t read_count = std::ssize(connection.send_times);
-    const bool is_progressing = now - connection.progress_time < kBusyDuration + get_follow_interval();
+    const bool is_progressing = now - connection.progress_time < kBusyDuration + get_pacing_delay();
     if (read_count == 0 || (read_count < kBusyReadCount && is_progressing)) return connection;
     if (read_count < std::ssize(least_loaded->send_times)) least_loaded = &connection;
   }
@@ -120,7 +127,7 @@ void ShardEndpoint::send_read(const proto::Message& message, Instant now) {
   if (connection.send_times.empty()) connection.progress_time = now;
   if (connection.send_times.emplace(message.read_request().id(), now).second) ++in_flight_count_;
   if (in_flight_count_ == 1) detector_.record_request();
-  connection.link->send_message(message);
+  connection.link->send_paced_message(message, get_write_interval());
 }
 
 void ShardEndpoint::send_message(const proto::Message& message) {

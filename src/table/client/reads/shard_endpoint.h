@@ -60,8 +60,10 @@ class ShardEndpoint {
     Instant progress_time;                                   // Of the last reply, or the first send after it.
   };
 
-  // A read may wait this long for its version at a working replica, so that wait causes no ping and no new connection.
-  Duration get_follow_interval() const;
+  Duration get_write_interval() const;
+  // A read to a working replica may wait this long for its write and its version. That causes no ping and no new
+  // connection.
+  Duration get_pacing_delay() const;
   void add_connection();
   ReadConnection& select_connection(Instant now);
   void handle_reply(ReadConnection& connection, proto::ReadReply& reply);
