@@ -35,12 +35,14 @@ class LifetimeMarker {
 
   // Thread-safe. The result expires when this marker is destroyed.
   std::weak_ptr<void> observe_lifetime() const {
-    std::call_once(once_flag_, [this] { token_ = std::make_shared<char>(); });
+    // std::call_once would make a system call for each transaction.
+    const std::lock_guard lock(mutex_);
+    if (!token_) token_ = std::make_shared<char>();
     return token_;
   }
 
  private:
-  mutable std::once_flag once_flag_;
+  mutable std::mutex mutex_;
   mutable std::shared_ptr<void> token_;
 };
 
