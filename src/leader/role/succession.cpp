@@ -15,6 +15,9 @@ constexpr Duration kMaxHeadStart = 1s;
 // The store therefore tolerates the backlog beyond the first of these durations, like a scheduling delay.
 constexpr Duration kUsualBacklog = 50ms;
 constexpr Duration kMaxBacklog = 1s;
+// A takeover takes longer with many nodes, and so does a wrong one. The store multiplies this delay by about four.
+constexpr std::size_t kUsualNodeCount = 40;
+constexpr Duration kDelayPerFurtherNode = 75us;
 
 // Null unless the node at `address` has reported recently.
 const proto::PeerReport* find_report(const PeerReports& reports, const std::string& address) {
@@ -55,7 +58,9 @@ void Succession::handle_tick() {
   LeaderHealth health = health_.measure_leader_health();
   health.required_floor = compute_required_floor(options_.conflict_retention);
   const Duration excess_backlog = std::max(health.estimate_backlog(kMaxBacklog) - kUsualBacklog, Duration::zero());
-  candidacy_.get_log()->set_scheduling_delay(health_.get_scheduling_delay() + excess_backlog);
+  const auto further_node_count = static_cast<int>(std::max(reports.size(), kUsualNodeCount) - kUsualNodeCount);
+  candidacy_.get_log()->set_scheduling_delay(health_.get_scheduling_delay() + excess_backlog +
+                                             further_node_count * kDelayPerFurtherNode);
   const auto decision = rule_.evaluate_nodes(health, reports, selector_.get_standbys());
   announcer_.set_link_test_rate(rule_.get_link_test_rate());
   if (!decision) return;

@@ -23,6 +23,8 @@ struct LogOptions {
   Duration max_suspicion = Duration::max();
   // Committed records that stay in memory for followers.
   std::size_t cache_bytes = std::size_t{64} << 20;
+  // What a replica relays at once for another one's catch-up. Its own acknowledgements wait behind that.
+  std::size_t relayed_chunk_bytes = std::size_t{1} << 20;
   // The log's share of its disk: the newest records of this size stay, even if no server needs them.
   std::size_t retention_bytes = 0;
 };

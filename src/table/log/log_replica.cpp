@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/borrowed_strings.h"
 #include "protocol/fork_detection.h"
 #include "protocol/restore_state.h"
 #include "table/log/record_expansion.h"
@@ -35,6 +36,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       identity_(identity),
       cache_bytes_(options.cache_bytes),
       retention_bytes_(options.retention_bytes),
+      relayed_chunk_bytes_(options.relayed_chunk_bytes),
       state_(std::move(log.state)),
       index_(std::move(log.index)),
       commit_index_(recover_commit_index(index_, state_.commit_point())),
@@ -112,7 +114,8 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       }
       return {};
     case proto::Message::kFetchRequest:
-      handle_fetch(id, message.fetch_request());
+      message.fetch_request().relay_address().empty() ? handle_fetch(id, message.fetch_request())
+                                                      : relay_stored_records(id, message.fetch_request());
       return {};
     case proto::Message::kFollowRequest:
       return publisher_.add_follower(id, message.follow_request());
@@ -577,6 +580,40 @@ void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) 
                             if (request.first_index() <= index_.get_base().index) *reply.mutable_base() = state_.base();
                             channels_.send_message(id, message);
                           });
+}
+
+// These records are in the log of the promised epoch's holder, so that holder could have sent the same append.
+void LogReplica::relay_stored_records(ChannelId id, const proto::FetchRequest& request) {
+  const std::uint64_t last_index = std::min(commit_index_, match_.matched_index);
+  auto relay_records = [this, id, request, last_index,
+                        epoch = state_.promised_epoch()](std::span<const LogRecordPtr> records) {
+    proto::Message reply_message;
+    proto::FetchReply& reply = *reply_message.mutable_fetch_reply();
+    reply.set_request_id(request.request_id());
+    reply.set_promised_epoch(epoch);
+    if (records.empty() || request.first_index() <= index_.get_base().index) {
+      return channels_.send_message(id, reply_message);
+    }
+    proto::Message message;
+    proto::AppendRequest& append = *message.mutable_append_request();
+    append.set_epoch(epoch);
+    append.set_previous_index(request.first_index() - 1);
+    append.set_previous_epoch(index_.get_header(append.previous_index()).epoch);
+    append.set_commit_index(last_index);
+    append.add_relay_addresses(request.relay_address());
+    BorrowedStrings strings(*append.mutable_records());
+    for (const LogRecordPtr& record : records) {
+      strings.add_string(record->get_bytes());
+      reply.set_relayed_bytes(reply.relayed_bytes() + record->get_bytes().size());
+      if (reply.relayed_bytes() >= relayed_chunk_bytes_) break;
+    }
+    reply.set_relayed_count(append.records_size());
+    // The reply leaves first, so that the holder asks another member for the next chunk during this transfer.
+    channels_.send_message(id, reply_message);
+    relay_sender_.relay_append(message);
+  };
+  if (request.first_index() > last_index || is_stopped()) return relay_records({});
+  publisher_.load_records(request.first_index(), last_index, std::move(relay_records));
 }
 
 void LogReplica::trim_log() {

@@ -66,6 +66,7 @@ class LogReplica {
   void advance_commit(std::uint64_t index);
   proto::Message create_append_reply(std::uint64_t epoch) const;
   void handle_fetch(ChannelId id, const proto::FetchRequest& request);
+  void relay_stored_records(ChannelId id, const proto::FetchRequest& request);
   void trim_log();
   void release_oldest_segment(std::uint64_t max_index);
   void trim_through(std::uint64_t index);
@@ -107,6 +108,7 @@ class LogReplica {
   Identity identity_;
   std::size_t cache_bytes_;
   std::size_t retention_bytes_;
+  std::size_t relayed_chunk_bytes_;
   proto::LogState state_;
   LogIndex index_;
   std::uint64_t commit_index_;

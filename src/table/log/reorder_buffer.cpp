@@ -1,6 +1,7 @@
 #include "table/log/reorder_buffer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tillerkv {
 namespace {
@@ -23,10 +24,11 @@ ReorderBuffer::ReorderBuffer(EventLoop& loop, std::function<void()> report_gap)
       gap_timer_(loop.create_timer([this] { check_gap(); })) {}
 
 bool ReorderBuffer::add_append(proto::AppendRequest& request) {
-  const Instant now = loop_.get_time();
-  record_lateness(request, now);
+  record_lateness(request, wait_);
+  // Even if the holder has resent the record meanwhile, its arrival shows that the report of its loss was wrong.
+  record_lateness(request, reported_wait_);
   if (bytes_ >= kMaxBytes) return false;
-  Append append{.bytes = sizeof(Append) + request.ByteSizeLong(), .arrival_time = now};
+  Append append{.bytes = sizeof(Append) + request.ByteSizeLong()};
   append.request.set_epoch(request.epoch());
   append.request.set_previous_index(request.previous_index());
   append.request.set_previous_epoch(request.previous_epoch());
@@ -36,23 +38,21 @@ bool ReorderBuffer::add_append(proto::AppendRequest& request) {
   return true;
 }
 
-// A record counts even if the holder has resent it meanwhile, which shows that the report of its loss was wrong.
-void ReorderBuffer::record_lateness(const proto::AppendRequest& request, Instant now) {
-  while (arrivals_.size() > 1 && now - arrivals_[1].time > kMaxGapTimeout) arrivals_.pop_front();
-  const auto later = std::ranges::upper_bound(arrivals_, request.previous_index(), {}, &Arrival::previous_index);
-  if (later == arrivals_.end()) return arrivals_.push_back({request.previous_index(), now});
-  if (request.is_relayed() && !request.records().empty() && now - later->time <= kMaxGapTimeout) {
-    lateness_.add_sample(now - later->time, now);
+void ReorderBuffer::record_lateness(const proto::AppendRequest& request, std::optional<Wait>& wait) {
+  if (!wait || !request.is_relayed() || request.previous_index() > wait->matched_index ||
+      request.previous_index() + request.records_size() <= wait->matched_index) {
+    return;
   }
-}
-
-Duration ReorderBuffer::get_gap_timeout(Instant now) const {
-  return std::clamp(kLatenessFactor * lateness_.get_maximum(now), kMinGapTimeout, kMaxGapTimeout);
+  const Instant now = loop_.get_time();
+  const Duration lateness = now - std::exchange(wait, std::nullopt)->start_time;
+  if (lateness <= kMaxGapTimeout) lateness_.add_sample(lateness, now);
 }
 
 std::optional<proto::AppendRequest> ReorderBuffer::take_append(std::uint64_t matched_index) {
+  if (wait_ && wait_->matched_index != matched_index) wait_.reset();
   if (appends_.empty()) return std::nullopt;
   if (appends_.begin()->first > matched_index) {
+    if (!wait_) wait_ = {matched_index, loop_.get_time()};
     if (!gap_timer_->is_pending()) gap_timer_->start(kMinGapTimeout);
     return std::nullopt;
   }
@@ -62,18 +62,18 @@ std::optional<proto::AppendRequest> ReorderBuffer::take_append(std::uint64_t mat
 
 void ReorderBuffer::clear_appends() {
   appends_.clear();
-  arrivals_.clear();
   bytes_ = 0;
+  wait_ = reported_wait_ = std::nullopt;
 }
 
 void ReorderBuffer::check_gap() {
-  if (appends_.empty()) return;
-  Instant oldest_time = Instant::max();
-  for (const auto& [index, append] : appends_) oldest_time = std::min(oldest_time, append.arrival_time);
+  if (!wait_) return;
   const Instant now = loop_.get_time();
-  const Duration remaining = oldest_time + get_gap_timeout(now) - now;
+  const Duration timeout = std::clamp(kLatenessFactor * lateness_.get_maximum(now), kMinGapTimeout, kMaxGapTimeout);
+  const Duration remaining = wait_->start_time + timeout - now;
   if (remaining > Duration::zero()) return gap_timer_->start(remaining);
   gap_timer_->start(kMinGapTimeout);
+  reported_wait_ = wait_;
   report_gap_();
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -14,9 +13,9 @@ namespace tillerkv {
 
 // Restores the order of one epoch's appends, which reach a log replica from the lease holder and from other replicas.
 //
-// A record is late from the arrival of a later request on. It counts as lost only once it is clearly later than any
-// recent record that did arrive. A resend for mere lateness would add load to the holder's link, and so make further
-// records late. See journal/leader-link.md.
+// A record is late while a later request waits and the log does not grow. It counts as lost only once it is clearly
+// later than any recent record that did arrive. A resend for mere lateness would add load to the holder's link, and so
+// make further records late. See journal/leader-link.md.
 class ReorderBuffer {
  public:
   // `report_gap` is called repeatedly while a record counts as lost.
@@ -32,23 +31,22 @@ class ReorderBuffer {
   struct Append {
     proto::AppendRequest request;
     std::size_t bytes;
-    Instant arrival_time;
   };
-  // A request that may have overtaken the records through `previous_index`.
-  struct Arrival {
-    std::uint64_t previous_index;
-    Instant time;
+  // For the record after `matched_index`.
+  struct Wait {
+    std::uint64_t matched_index;
+    Instant start_time;
   };
 
-  void record_lateness(const proto::AppendRequest& request, Instant now);
-  Duration get_gap_timeout(Instant now) const;
+  void record_lateness(const proto::AppendRequest& request, std::optional<Wait>& wait);
   void check_gap();
 
   EventLoop& loop_;
   std::function<void()> report_gap_;
   std::multimap<std::uint64_t, Append> appends_;  // By previous_index.
   std::size_t bytes_ = 0;
-  std::deque<Arrival> arrivals_;  // Ascending. Only the first can be older than the maximum gap timeout.
+  std::optional<Wait> wait_;
+  std::optional<Wait> reported_wait_;  // Until the relayed copy of its record arrives.
   DecayingMaximum lateness_;
   std::unique_ptr<Timer> gap_timer_;
 };

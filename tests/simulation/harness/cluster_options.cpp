@@ -22,6 +22,7 @@ void vary_table_options(SimulatedRandom& random, TableOptions& table) {
   table.log.storage.segment_bytes = kBlockBytes * random.draw_logarithmic(2, 32);
   vary_value(random, table.log.cache_bytes, 1, 64 * kBlockBytes);
   table.log.storage.scanned_tail_bytes = 2 * table.log.cache_bytes;
+  vary_value(random, table.log.relayed_chunk_bytes, 1, 4 * kBlockBytes);
   table.shard.read_thread_count = static_cast<int>(random.draw_integer(1, 2));
   vary_value(random, table.shard.version_retention, 100ms, 2s);
   vary_value(random, table.shard.pin_duration, 500ms, 5s);

@@ -173,10 +173,10 @@ class LoadedLogRelayTest : public LogRelayTest {
   static constexpr double kLinkBytesPerSecond = 9.3e6;
   static constexpr Duration kDuration = 4s;
 
-  // Returns how often the leader sends each byte of the log, while each member stalls about three times in a second.
-  double measure_leader_copies(Duration max_stall) {
+  void SetUp() override {
     StoreOptions& store = options.node.store;
-    for (std::size_t* bytes : {&store.retained_log_bytes, &store.replica_window_bytes, &store.catch_up_window_bytes})
+    for (std::size_t* bytes : {&store.retained_log_bytes, &store.replica_window_bytes, &store.catch_up_window_bytes,
+                               &options.table.log.relayed_chunk_bytes})
       *bytes /= 30;
     options.table.log.min_suspicion = 200ms;
     start_load();
@@ -184,6 +184,10 @@ class LoadedLogRelayTest : public LogRelayTest {
     for (const Machine& table : get_cluster().get_tables()) {
       get_network().set_bandwidth(table.address, "", kLinkBytesPerSecond);
     }
+  }
+
+  // Each member stalls about three times in a second.
+  void schedule_stalls(Duration max_stall) {
     SimulatedScheduler& scheduler = get_network().get_scheduler();
     for (Machine& table : get_cluster().get_tables()) {
       SimulatedRandom& random = scheduler.get_random();
@@ -193,23 +197,80 @@ class LoadedLogRelayTest : public LogRelayTest {
         scheduler.schedule_task(time, [&table] { table.host->set_paused(false); });
       }
     }
+  }
+
+  // Returns how often the leader sends each byte of the log.
+  double measure_leader_copies() {
     run_load(1s, kValueBytes);
     const std::uint64_t epoch = get_monitor().get_leader_epoch();
-    run_load(kDuration, kValueBytes);
+    max_latency_ = run_load(kDuration, kValueBytes);
     EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+    missing_count_ = count_missing_records();
     const double copy_count = static_cast<double>(sent_bytes_[get_leader().address]) /
                               static_cast<double>(kDuration / kCommitInterval * kValueBytes);
     run_for(1s);
     return copy_count;
   }
+
+  // Of table 0. The load makes 1,000 records in a second.
+  std::int64_t count_missing_records() {
+    return static_cast<std::int64_t>(get_monitor().get_commit_index() -
+                                     get_monitor().get_log_status(get_table(0)).last_index());
+  }
+
+  // At the end of measure_leader_copies.
+  Duration max_latency_{};
+  std::int64_t missing_count_ = 0;
 };
 
 TEST_F(LoadedLogRelayTest, LeaderSendsOneCopyDespiteStallsOf20Milliseconds) {
-  EXPECT_LT(measure_leader_copies(20ms), 1.2);
+  schedule_stalls(20ms);
+  EXPECT_LT(measure_leader_copies(), 1.2);
 }
 
 TEST_F(LoadedLogRelayTest, LeaderSendsOneCopyDespiteStallsOf40Milliseconds) {
-  EXPECT_LT(measure_leader_copies(40ms), 1.2);
+  schedule_stalls(40ms);
+  EXPECT_LT(measure_leader_copies(), 1.2);
+}
+
+// A member that lacks CPU time reads each of its connections slowly.
+TEST_F(LoadedLogRelayTest, SlowMemberCostsNoFurtherCopyAndDelaysNoCommit) {
+  const auto limit_input = [this](double bytes_per_second) {
+    for (const Machine* machine : {&get_leader(), &get_table(1), &get_table(2)}) {
+      get_network().set_bandwidth(machine->address, get_table(0).address, bytes_per_second);
+    }
+  };
+  // It stands for a log-only server. Its rows would follow another member, and fill these links.
+  intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+    return frame.get_type() == proto::Message::kFollowRequest && frame.source_address == get_table(0).address &&
+           frame.target_address != frame.source_address;
+  });
+  run_load(500ms, kValueBytes);
+  limit_input(1.1e6);
+  EXPECT_LT(measure_leader_copies(), 1.2);
+  EXPECT_LT(to_milliseconds(max_latency_), 100);
+  limit_input(0);
+}
+
+TEST_F(LoadedLogRelayTest, ReturnedMemberCatchesUpFromItsPeers) {
+  run_load(500ms, kValueBytes);
+  get_table(0).host->set_paused(true);
+  run_load(1s, kValueBytes);
+  get_network().get_scheduler().schedule_task(1s, [this] { get_table(0).host->set_paused(false); });
+  EXPECT_LT(measure_leader_copies(), 1.2);
+  EXPECT_GT(probe_counts["log_feed_started"], 0);
+  // It lacked 2,000 records when it returned.
+  EXPECT_LT(missing_count_, 1000);
+}
+
+TEST_F(LoadedLogRelayTest, MemberThatItsPeersDoNotReachCatchesUpFromLeader) {
+  run_load(500ms, kValueBytes / 4);
+  get_table(0).host->set_paused(true);
+  run_load(1s, kValueBytes / 4);
+  for (const int index : {1, 2}) get_network().set_blocked(get_table(index).address, get_table(0).address, true);
+  get_table(0).host->set_paused(false);
+  run_load(4s, kValueBytes / 4);
+  EXPECT_LT(count_missing_records(), 100);
 }
 
 TEST_F(LogRelayTest, LargeClusterGetsOneWritePerMillisecond) {

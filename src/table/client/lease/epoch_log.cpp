@@ -54,6 +54,11 @@ bool EpochLog::commit_records(std::uint64_t index) {
   return true;
 }
 
+std::uint64_t EpochLog::find_epoch(std::uint64_t index) const {
+  const auto later = std::ranges::upper_bound(epochs_, index, {}, &proto::EpochSpan::first_index);
+  return later == epochs_.begin() ? 0 : std::prev(later)->epoch();
+}
+
 std::size_t EpochLog::count_bytes(std::uint64_t first_index, std::uint64_t last_index) const {
   std::size_t bytes = 0;
   for (std::uint64_t index = first_index; index <= last_index; ++index) bytes += get_record(index).get_bytes().size();

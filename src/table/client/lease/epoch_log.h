@@ -26,6 +26,9 @@ class EpochLog {
   std::uint64_t get_epoch() const { return epoch_start_.epoch; }
   const RecordHeader& get_epoch_start() const { return epoch_start_; }
   std::span<const proto::EpochSpan> get_epochs() const { return epochs_; }
+  // Returns the epoch of record `index`, or 0 if the adopted log had trimmed it. A replica ignores that of a committed
+  // one.
+  std::uint64_t find_epoch(std::uint64_t index) const;
   // Whether `epoch_start` is committed, which creates the lease (I3).
   bool is_established() const { return commit_point_.index >= epoch_start_.index; }
   const CommitPoint& get_commit_point() const { return commit_point_; }

@@ -18,6 +18,12 @@ constexpr Duration kFetchTimeout = 1s;
 constexpr Duration kPositionDelay = 4ms;
 // After a gap, a replica is sent to directly for this long, so that the stalls of several failed sources do not add up.
 constexpr Duration kDirectDuration = 50ms;
+// A feed without progress for this long ends, and the holder sends the records itself for as long.
+constexpr Duration kFeedTimeout = 1s;
+// In parts of a replica's window: the lag that starts a feed, its own window, and the unsent rest that ends it.
+constexpr std::size_t kFeedStartDivisor = 2;
+constexpr std::size_t kFeedWindowDivisor = 3;
+constexpr std::size_t kFeedEndDivisor = 8;
 
 }  // namespace
 
@@ -46,6 +52,8 @@ void LogReplicator::flush_records() {
 
 bool LogReplicator::send_records(const std::string& name, ReplicaProgress& progress) {
   if (log_.is_established()) {
+    update_feed(name, progress);
+    if (progress.feed) return false;
     update_catch_up(name, progress);
   } else if (progress.sent_index + 1 < log_.get_first_index()) {
     if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0 &&
@@ -88,7 +96,7 @@ LogReplicator::Members LogReplicator::list_relay_members() const {
   const std::size_t max_bytes = log_.get_uncommitted_bytes() + options_.replica_window_bytes;
   for (Member& member : membership_.get_replicas()) {
     auto& [name, progress] = member;
-    if (progress.is_matched && progress.sent_index == flushed_index_ && !progress.catch_up &&
+    if (progress.is_matched && progress.sent_index == flushed_index_ && !progress.catch_up && !progress.feed &&
         now - progress.gap_time >= kDirectDuration && progress.durable_index >= log_.get_epoch_start().index &&
         discovery_.find_replica(name) && contains_name(membership_.get_topology()->log_members(), name) &&
         progress.unacknowledged_bytes < max_bytes) {
@@ -100,11 +108,66 @@ LogReplicator::Members LogReplicator::list_relay_members() const {
 
 const LogReplicator::Member* LogReplicator::select_source(const Members& members) {
   const Instant now = loop_.get_time();
+  const Member* slow_source = nullptr;
   for (std::size_t count = 0; count < members.size(); ++count) {
     const Member* member = members[(relay_count_ + count) % members.size()];
-    if (member->second.can_relay && relay_.is_source_allowed(member->first, now)) return member;
+    if (!member->second.can_relay || !relay_.is_source_allowed(member->first, now)) continue;
+    // Every member waits for the queue of a source, in which its heartbeats wait too.
+    if (member->second.acknowledged_round >= renewer_.get_confirmed_round()) return member;
+    slow_source = member;
   }
-  return nullptr;
+  return slow_source;
+}
+
+bool LogReplicator::lacks_committed_bytes(std::uint64_t next_index, std::size_t bytes) const {
+  return next_index < log_.get_first_index() || log_.count_bytes(next_index, log_.get_commit_index()) > bytes;
+}
+
+void LogReplicator::update_feed(const std::string& name, ReplicaProgress& progress) {
+  const Instant now = loop_.get_time();
+  const std::size_t window_bytes = options_.replica_window_bytes;
+  if (progress.feed && now - progress.feed->get_progress_time() > kFeedTimeout) {
+    progress.next_feed_time = now + kFeedTimeout;
+  }
+  // The members relay uncompressed records. A compressed log leaves the holder's link enough room instead.
+  if (!relay_.is_load_high() || compressor_.is_effective() || now < progress.next_feed_time ||
+      log_.get_last().cluster_version < kClusterVersion5 || progress.durable_index == 0 ||
+      !contains_name(membership_.get_topology()->log_members(), name)) {
+    return progress.feed.reset();
+  }
+  if (progress.feed && !progress.feed->can_request(window_bytes / kFeedWindowDivisor)) return;
+  const std::uint64_t next_index = progress.feed ? progress.feed->get_next_index() : progress.sent_index + 1;
+  if (!lacks_committed_bytes(next_index, window_bytes / (progress.feed ? kFeedEndDivisor : kFeedStartDivisor))) {
+    return progress.feed.reset();
+  }
+  Members sources;
+  for (Member& member : membership_.get_replicas()) {
+    const ReplicaProgress& source = member.second;
+    if (source.is_matched && source.can_relay && source.durable_index >= log_.get_commit_index())
+      sources.push_back(&member);
+  }
+  if (sources.empty()) return;
+  if (!progress.feed) {
+    count_probe("log_feed_started");
+    progress.catch_up.reset();
+    progress.feed.emplace(next_index, now);
+  }
+  progress.feed->record_request(++last_fetch_id_);
+  proto::Message message;
+  proto::FetchRequest& request = *message.mutable_fetch_request();
+  request.set_request_id(last_fetch_id_);
+  request.set_first_index(next_index);
+  request.set_relay_address(discovery_.find_replica(name)->link->get_address());
+  discovery_.send_message(sources[last_fetch_id_ % sources.size()]->first, message);
+}
+
+void LogReplicator::handle_feed_reply(ReplicaProgress& progress, const proto::FetchReply& reply) {
+  if (reply.relayed_count() > 0 && reply.promised_epoch() == log_.get_epoch()) {
+    progress.feed->record_reply(reply);
+  } else {
+    progress.next_feed_time = loop_.get_time() + kFeedTimeout;
+  }
+  schedule_flush_();
 }
 
 bool LogReplicator::relay_records() {
@@ -238,6 +301,9 @@ void LogReplicator::request_fetch(const std::string& name, ReplicaProgress& prog
 }
 
 Result<void> LogReplicator::handle_fetch_reply(proto::FetchReply& reply) {
+  for (auto& [name, progress] : membership_.get_replicas()) {
+    if (progress.feed && progress.feed->awaits_reply(reply.request_id())) handle_feed_reply(progress, reply);
+  }
   const auto entry = std::ranges::find(membership_.get_replicas(), reply.request_id(),
                                        [](const auto& replica) { return replica.second.fetch_id; });
   // After an empty reply, the timeout selects a source again.
@@ -269,9 +335,9 @@ void LogReplicator::cancel_fetches() {
 
 void LogReplicator::skip_relayed_records(ReplicaProgress& progress) const {
   if (progress.is_matched && !progress.catch_up && progress.durable_index > progress.sent_index &&
-      progress.durable_index >= log_.get_first_index() && progress.durable_index <= log_.get_last().index) {
+      progress.durable_index <= log_.get_last().index) {
     progress.sent_index = progress.durable_index;
-    progress.sent_epoch = log_.get_record(progress.sent_index).get_header().epoch;
+    progress.sent_epoch = log_.find_epoch(progress.sent_index);
   }
 }
 

@@ -54,6 +54,10 @@ class LogReplicator {
   bool relay_records();
   Members list_relay_members() const;
   const Member* select_source(const Members& members);
+  // Whether the committed records from `next_index` on exceed `bytes`, or have left the memory.
+  bool lacks_committed_bytes(std::uint64_t next_index, std::size_t bytes) const;
+  void update_feed(const std::string& name, ReplicaProgress& progress);
+  void handle_feed_reply(ReplicaProgress& progress, const proto::FetchReply& reply);
   void compress_record(const LogRecordPtr& record);
   void send_positions();
   void record_transfers(const std::string& name, ReplicaProgress& progress);

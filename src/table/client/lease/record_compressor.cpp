@@ -50,6 +50,7 @@ void RecordCompressor::handle_block(std::uint64_t index, std::size_t record_byte
     resume_time_ = loop_.get_time() + kRetryDelay;
   } else {
     count_probe("log_record_compressed");
+    success_time_ = loop_.get_time();
     block_bytes_ += block.size();
     blocks_.at(index) = std::move(block);
     completed_indexes_.push_back(index);

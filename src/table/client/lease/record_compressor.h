@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "protocol/borrowed_strings.h"
 #include "protocol/log_record.h"
@@ -25,6 +26,8 @@ class RecordCompressor {
 
   // Starts to compress `record` if that is likely to pay. Requires cluster version 5.
   void submit_record(const LogRecordPtr& record);
+  // Whether a record has been compressed within the last second.
+  bool is_effective() const { return success_time_ && loop_.get_time() - *success_time_ < 1s; }
   // Whether the sender should wait for record `index`.
   bool is_pending(std::uint64_t index) const;
   // Adds the record's compressed block to `records`, which belongs to `request`, or else `bytes`, which are its own.
@@ -44,6 +47,7 @@ class RecordCompressor {
   std::size_t pending_bytes_ = 0;
   std::size_t block_bytes_ = 0;
   Instant resume_time_ = loop_.get_time();  // After an incompressible record.
+  std::optional<Instant> success_time_;
   std::shared_ptr<RecordCompressor*> self_ = std::make_shared<RecordCompressor*>(this);
 };
 

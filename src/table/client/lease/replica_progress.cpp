@@ -18,6 +18,7 @@ void ReplicaProgress::match_log(const proto::LogStatus& status, std::span<const 
   relayed_index = 0;
   fetch_id = 0;
   catch_up.reset();
+  feed.reset();
   // A committed prefix always matches, and a replica ignores the epoch that accompanies it.
   sent_index = status.commit_index();
   sent_epoch = 0;
@@ -61,6 +62,7 @@ void ReplicaProgress::rewind_relayed_records() {
   sent_commit_index = relayed_index = 0;
   // Its stream starts after the old position.
   catch_up.reset();
+  feed.reset();
   for (auto record = first; record != unacknowledged.end(); ++record) unacknowledged_bytes -= record->bytes;
   unacknowledged.erase(first, unacknowledged.end());
 }
@@ -72,6 +74,7 @@ void ReplicaProgress::record_reply(const proto::AppendReply& reply, Instant now,
     acknowledged_bytes += unacknowledged.front().bytes;
     unacknowledged.pop_front();
   }
+  if (feed) feed->record_durable_index(durable_index, now);
   acknowledged_round = std::max(acknowledged_round, reply.round());
   received_index = std::max(received_index, reply.received_index());
   can_relay = reply.can_relay();

@@ -7,6 +7,7 @@
 #include "common/time.h"
 #include "log.pb.h"
 #include "protocol/log_record.h"
+#include "table/client/lease/peer_feed.h"
 #include "table/client/lease/replica_catch_up.h"
 #include "table/client/lease/replica_clock.h"
 #include "table/client/store_options.h"
@@ -83,6 +84,9 @@ struct ReplicaProgress {
   // Until `epoch_start` is committed, the records that this replica lacks may be uncommitted, and are fetched from a
   // matched replica. After that, they are streamed.
   std::unique_ptr<ReplicaCatchUp> catch_up;
+  // Under a high load, the other members send those records instead. The sent position then follows durable_index.
+  std::optional<PeerFeed> feed;
+  Instant next_feed_time;  // After a feed has failed.
   // 0 if no fetch is outstanding.
   std::uint64_t fetch_id = 0;
   std::uint64_t fetch_last_index = 0;
