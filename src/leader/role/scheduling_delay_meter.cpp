@@ -35,7 +35,7 @@ void SchedulingDelayMeter::record_delay() {
       is_busy ? Duration::zero() : std::max(Duration::zero(), now - due_time_);
   auto sorted = samples_;
   std::ranges::sort(sorted);
-  delay_ = sorted[sorted.size() / 2];
+  delay_ = sorted[2 * sorted.size() / 3];
   start_timer();
 }
 

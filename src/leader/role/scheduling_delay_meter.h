@@ -13,7 +13,7 @@ class SchedulingDelayMeter {
  public:
   explicit SchedulingDelayMeter(EventLoop& loop);
 
-  // The median of about two seconds, which one long pause does not move.
+  // What a third of the wake-ups in about two seconds have reached. One long pause does not move it.
   Duration get_delay() const { return delay_; }
 
  private:

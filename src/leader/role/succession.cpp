@@ -17,7 +17,7 @@ constexpr Duration kUsualBacklog = 50ms;
 constexpr Duration kMaxBacklog = 1s;
 // A takeover takes longer with many nodes, and so does a wrong one. The store multiplies this delay by about four.
 constexpr std::size_t kUsualNodeCount = 40;
-constexpr Duration kDelayPerFurtherNode = 75us;
+constexpr Duration kDelayPerFurtherNode = 50us;
 
 // Null unless the node at `address` has reported recently.
 const proto::PeerReport* find_report(const PeerReports& reports, const std::string& address) {

@@ -222,9 +222,10 @@ void enter_joint_topology(const ClusterView& view, proto::Topology& next) {
                 fmt::join(final_members, ", "));
     return cancel_change(next);
   }
+  // A learner also seems slow while it copies a part of the log with large records, so it stays until it is in the way.
   const auto is_slow = [&](const std::string& name) { return view.get_server(name).is_log_slow; };
-  if (std::ranges::any_of(learners, is_slow) && std::ranges::any_of(next.log_outgoing(), is_slow)) {
-    LOG_WARNING("canceling the change of the log members to {}: the new one falls behind too",
+  if (dead_count > 0 && std::ranges::any_of(learners, is_slow) && std::ranges::any_of(next.log_outgoing(), is_slow)) {
+    LOG_WARNING("canceling the change of the log members to {}: a dead member must be replaced first",
                 fmt::join(final_members, ", "));
     return cancel_change(next);
   }

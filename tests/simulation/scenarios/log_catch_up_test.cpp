@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/test_hooks.h"
+#include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -87,11 +88,13 @@ TEST_F(SlowLogMemberTest, StaysIfItCatchesUpAfterPause) {
   limit_input(get_table(0), 0);
 }
 
-TEST_F(SlowLogMemberTest, SpareThatIsSlowTooIsTriedOnce) {
+TEST_F(SlowLogMemberTest, SpareThatSeemsSlowAtFirstStillReplacesIt) {
   for (const int index : {0, 3}) limit_input(get_table(index), 0.4);
-  run_load(14s);
-  EXPECT_EQ(probe_counts["log_member_replaced_when_slow"], 1);
-  EXPECT_THAT(get_monitor().get_log_status(get_table(1)).topology().log_learners(), testing::IsEmpty());
+  EXPECT_LT(run_load(10s), 100);
+  limit_input(get_table(3), 0);
+  const auto get_members = [this] { return get_monitor().get_log_status(get_table(1)).topology().log_members(); };
+  wait_until([&] { return !contains_name(get_members(), "table0"); }, 30s);
+  EXPECT_THAT(get_members(), testing::UnorderedElementsAre("table1", "table2", "table3"));
   for (const int index : {0, 3}) limit_input(get_table(index), 0);
 }
 
