@@ -34,3 +34,27 @@ The delay of the timer still counts in full, so a leader without CPU is replaced
 
 **The cost:** a leader whose link is slower than its standby's keeps the lease, unless its batches in flight take 500 ms, which is
 about 8 MB/s. A loaded leader's slow network is noticed up to about 2 s later.
+
+## Overload
+
+Besides [handovers](handover-rule.md#a-successor-must-prove-that-it-is-faster), overload caused elections in three ways. Each row's scenario in `LoadedLeaderTest` fails without its rule.
+
+| Cause | Rule | Cost |
+| --- | --- | --- |
+| A renewal waited for the retransmission of an append | A replica whose replies are overdue gets renewals on a second connection | One more connection to each member. Appends that stay stalled end the lease after about 0.7 s, by a handover |
+| A queue on the replica's own link delayed its probe | After half of the timeout, the replica also probes four other processes. It suspects the leader only once that has had twice as long as the fastest of them | Four packets for each such silence |
+| An overloaded machine stalls more often | The leader adds its backlog beyond 50 ms to the delay that the replicas tolerate | A paused leader with a backlog is replaced after the whole lease. One client's backlog is enough |
+
+A wrong takeover also costs more with many nodes, whose stall was 104 to 195 ms with 200. So the timeout grows by 0.2 ms for each node beyond 40. With 0.3 ms, the resends after a pause exceeded the limit of `ProxyTest`. Its gain was not measured.
+
+These are real processes on a shared machine, in one run of each version.
+
+| Case | 6b8db830 | Now |
+| --- | --- | --- |
+| The table servers' links carry a fifth of the load, twice for 15 s | 9 elections; 368 commits/s, against 1,130 at 88% load | None; 1,200 against 1,382 |
+| Two outages of 8 s, with the nodes' links 60% used | 6 handovers | None. One recovery needed a second election |
+| 80,000 commits/s for 5 minutes on two cores that carry 37,000 | 4 elections; 13,000 commits/s | None; 21,000 commits/s |
+
+With the link test and the second connection, but without the probes of other processes, the first case had 1 or 2 elections in each overload.
+
+**A wrong guess:** that the appends in flight had to be bounded more tightly. With 32 kB plus 100 ms of the link instead of 512 KiB plus 600 ms, the goodput was 1,231 instead of 1,223 commits/s, so that was not kept.

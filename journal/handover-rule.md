@@ -37,3 +37,22 @@ but would be as high on any successor if all machines are contended. That case a
 ## Standbys
 
 The standbys are now scored as a pair, because a zone is a property of the pair. One standby with the history ranks above the zones, so moving both to other zones never discards both histories.
+
+## A successor must prove that it is faster
+
+On separate machines, leaders still called themselves too slow 14 times in 15 minutes, with up to 416,000 requests waiting. The rule compared a loaded leader with idle nodes and with an old peak, and could not tell a slow link from a link that is full everywhere.
+
+| Option | Result |
+| --- | --- |
+| Never hand over for a full link | Not built. A leader whose link has a third of the needed rate would stay |
+| Compare with the rate before the queue formed | Not built. It cannot tell one slow link from a limit on all links, or on those of the log members |
+| **The standbys test their links** | A leader that seems slow announces 1.5 times its traffic. Each standby sends that to the log members for 100 ms, and counts as faster only if it all arrives |
+
+The traffic is that of the whole process, with 2,000 bytes for each read or write of a socket, so that a leader that is saturated by packets asks for a rate that an equal machine fails. That constant is an estimate.
+A failed test is repeated after 2 to 60 s. The successor must also have the leader's conflict history, so a slow leader can stay for up to 30 s after its standbys have changed.
+
+**The first test sent all its bytes at once.** On links of 5.4 Mbit/s, the two standbys' tests took a third of the log members' input, and the goodput under overload was 363 commits/s. With a window that doubles in each round trip, it is 1,223.
+
+The idle thread is gone. [The `lease` thread measures its own lateness](bugs/starved-lease-thread-keeps-lease.md), which counts only while it is not busy. With the median of 21 samples, the starved leader handed over in only 2 of 4 seeds, so the upper third counts.
+
+[false-elections.md](false-elections.md#overload) has the results.

@@ -124,3 +124,29 @@ A wrong guess: timing a gap only from a request that came directly from the lead
 
 From 64 processes on, the leader flushes its log connections at most once a millisecond. Limiting only the batches, in `AppendWindow`, would have left the commit indexes and the confirmation rounds as packets of their own.
 A commit waits up to 1 ms longer. `LogRelayTest.LargeClusterGetsOneWritePerMillisecond` counts the writes.
+
+## Slow members
+
+With the rules above, the leader still sent two copies on separate machines when the hosts took 40 to 65% of the CPU time of two members. The causes were inferred from the code, and reproduced in the same simulation.
+
+| Cause | Rule |
+| --- | --- |
+| A member with a long queue of relayed records called the oldest of them late | A record is late only while the member's log does not grow |
+| Every member waits for the queue of a slow source | A member that has not answered the last confirmed round of heartbeats is a source only if there is no other |
+| A member that has left the relay gets its own copy from the leader | The leader asks the other members to relay chunks of their committed records to it. Such an append is again one that the leader could have sent, so it needs no fencing of its own |
+
+Cells are the leader's copies and the longest commit in ms, in three seeds. All rows have the first rule, which was not measured alone.
+
+| | A member that receives 79% of the log's rate at most | A member returns after 2 s | Stalls of up to 80 ms |
+| --- | --- | --- | --- |
+| Neither other rule | 1.9, 1.9, deposed; 1,167 to 1,471 | 2.0 to 2.7; 1,651 to 1,807 | 1.13 to 1.22; 213 to 331 |
+| Only the choice of sources | 2.0, 2.1, deposed; 1,248 to 1,635 | 2.3 to 2.8; 1,751 to 2,038 | 1.03 to 1.09; 144 to 233 |
+| Only the catch-up from peers | 1.03 to 1.11; 11 to 232 | 1.03; 30 to 36 | 1.16, deposed twice; 337 to 1,223 |
+| **Both** | **1.03; 11 to 12** | **1.03; 31 to 82** | 1.02 to 1.46; 149 to 818 |
+
+The last column's worst seed had 1.73 copies and 1,205 ms with the final window. While one member catches up, a gap at either of the other two makes the leader send to both, which fills a link that carries 2.2 copies.
+
+The first version relayed chunks of 1 MiB in the scaled simulation, where they delayed the source's acknowledgements by 110 ms. The size is now an option, so that the test scales it too.
+
+**Limits.** One chunk is requested at a time, behind the leader's appends, so a leader whose link is full feeds a member slowly. A learner, a log below 32 MB/s and a [compressed one](log-compression.md) still catch up through the leader.
+A feed that makes no progress for 1 s falls back to that too.

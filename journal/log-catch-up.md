@@ -56,3 +56,15 @@ Trimming was not changed. Trimmed records are in two shard replicas, and skippin
 up. A backlog after a failover looks like a bulk load, and is limited too if it saturates the log.
 
 **Open:** a replica below half the quorum's rate, or below the rate of a load that saturates nothing, stays behind. It is reported.
+
+## Replacing a slow member
+
+A member whose link had half of the log's rate fell behind for 20 s. When a second member then died, nothing committed for 30 s, because a replica acknowledges only a contiguous log.
+
+The leader now replaces a member that stores records, but lacks some that were committed 3 s ago and is further behind than it was then. A member that has stalled for 2 s starts that measurement again, so one that catches up after a pause stays.
+A server that was slow replaces no slow member for 10 minutes. [Slowing the commits](bugs/slow-log-member-stays-behind.md) instead made them take up to 4.75 s, so without a spare `status` only reports the lag.
+
+On real processes with a fourth table server, on a shared machine, the member was replaced 4 to 5 s after its link became slow. The longest stall at the second failure was 45, 54 and 387 ms in three runs, against 30 s.
+
+**A wrong guess.** The first version canceled the change if the learner fell behind too. A learner that copies the large records of a bulk load falls behind when counted in records, so two other runs canceled a healthy spare, and stalled for 30 s.
+The change is now canceled only if a dead member must be replaced first. That fix has a scenario, and was not repeated on real processes.
