@@ -356,7 +356,6 @@ TEST_F(OwnerLeaseTest, RenewalThatLeaderNeverAnnouncedOutlivesIt) {
   EXPECT_EQ(count_live_leases(reader), 2);
 }
 
-// Expected to fail: a node moves its watches only after a timeout of their stream.
 TEST_F(OwnerLeaseTest, LeaseEventIsPromptWhileTableServerIsPaused) {
   start_nodes();
   const Engine& reader = start_engine(get_follower());
