@@ -11,6 +11,7 @@ import shutil
 import struct
 import subprocess
 import threading
+import time
 
 import pytest
 from archive_support import is_restorable
@@ -151,6 +152,9 @@ def test_backup_under_load_outlasts_retention_and_failover(start_cluster, tmp_pa
             wait_until(lambda: all(db.snapshot().get_many([b"count/" + name for name in client_ids])), "the load")
             with start_held_transfer(source, "backup", tmp_path / "backup") as process:
                 kill_leader(source)
+                source.wait_for_leader()
+                # Only the backup's pin keeps its version through five retention periods of commits.
+                time.sleep(5)
                 process.release_transfer()
                 assert process.wait() == 0
         finally:

@@ -366,7 +366,9 @@ def test_follower_refills_lost_range_of_standby_cluster_before_promotion(start_c
         wait_until_replayed(source, standby)
         follower.process.send_signal(signal.SIGSTOP)
         shard = lose_shard(standby) if has_system_rows else lose_shard(standby, select_shard=find_user_shard)
-        wait_for_version(archive, require_success(source, "set", shard["begin"] + "/later", "value")["version"])
+        # A shard can hold only system rows, which every commit writes.
+        key = "later" if shard["begin"].startswith(r"\xff") else shard["begin"] + "/later"
+        wait_for_version(archive, require_success(source, "set", key, "value")["version"])
         follower.process.send_signal(signal.SIGCONT)
         require_success(standby, "promote", "--timeout", 240)
     assert read_rows(standby) == read_rows(source)
