@@ -376,18 +376,18 @@ TEST_F(LogStorageTest, QuarantinesBoundedNumberOfSegmentsWhenBothManifestsAreLos
 
 TEST_F(LogStorageTest, RefusesUnknownFormatVersion) {
   edit_image([](auto& image) {
-    const std::string body = "\x05";
+    const std::string body = "\x06";
     std::string bytes;
     append_fixed64(bytes, XXH3_64bits(body.data(), body.size()));
     append_string(bytes, body);
     image.at("/log/manifest-0").replace(0, bytes.size(), bytes);
   });
   EXPECT_EQ(open_log(disk_, options_).error().message,
-            "/log/manifest-0 has cluster version 5, and this release supports at most 4; install a newer release");
+            "/log/manifest-0 has cluster version 6, and this release supports at most 5; install a newer release");
 }
 
 TEST_F(LogStorageTest, RefusesRecordsOfNewerClusterVersionInsteadOfDiscardingThem) {
-  ASSERT_TRUE(append_record(LogRecord::create({.epoch = 1, .index = 1, .cluster_version = 5}, "", nullptr)));
+  ASSERT_TRUE(append_record(LogRecord::create({.epoch = 1, .index = 1, .cluster_version = 6}, "", nullptr)));
   ASSERT_TRUE(log_.storage->save_state("state"));
   EXPECT_EQ(open_log(disk_, options_).error().code, ErrorCode::invalid_argument);
 }
