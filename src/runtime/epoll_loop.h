@@ -42,8 +42,6 @@ class EpollLoop final : public EventLoop {
   void run_posted_tasks() override;
   void release() override;
 
-  // Must precede `run`. `write_loop` then makes the large writes to this loop's sockets. See journal/staged-leader.md.
-  void set_write_loop(EventLoop& write_loop) { write_loop_ = &write_loop; }
   // Blocks until `request_stop`, which is thread-safe.
   void run();
   void request_stop();
@@ -55,7 +53,6 @@ class EpollLoop final : public EventLoop {
   // For SocketConnection. `operation` is EPOLL_CTL_ADD or EPOLL_CTL_MOD; events are level-triggered.
   Result<void> watch_socket(int operation, const Descriptor& socket, std::uint32_t events, SocketConnection& owner);
   void unwatch_socket(const Descriptor& socket, const SocketConnection& owner);
-  EventLoop* get_write_loop() const { return write_loop_; }
   void schedule_flush(SocketConnection& connection) { flush_queue_.push_back(&connection); }
   void cancel_flush(SocketConnection& connection) { std::erase(flush_queue_, &connection); }
   void record_socket_operation(std::size_t sent_bytes, std::size_t received_bytes);
@@ -79,7 +76,6 @@ class EpollLoop final : public EventLoop {
   void run_timers();
 
   Connector& connector_;
-  EventLoop* write_loop_ = nullptr;
   Duration busy_poll_duration_;
   Instant busy_poll_end_;
   Descriptor epoll_;

@@ -29,9 +29,6 @@ std::thread start_thread(const std::string& name, Task task) {
   return thread;
 }
 
-// The prioritized loop has a second thread for its large writes.
-constexpr const char* kWriteLoopSuffix = "_write";
-
 // On Linux the nice value belongs to the calling thread. See journal/leader-machine.md.
 void raise_thread_priority(std::string_view name) {
   constexpr int kNiceIncrement = -10;
@@ -58,15 +55,7 @@ PosixHost::~PosixHost() { stop(); }
 
 EventLoop& PosixHost::create_loop(std::string_view name) {
   CHECK(threads_.empty());
-  EpollLoop& loop =
-      *loops_.emplace_back(std::string(name), std::make_unique<EpollLoop>(*connector_, busy_poll_duration_)).loop;
-  if (!name.empty() && name == prioritized_loop_name_) {
-    loop.set_write_loop(*loops_
-                             .emplace_back(std::string(name) + kWriteLoopSuffix,
-                                           std::make_unique<EpollLoop>(*connector_, Duration::zero()))
-                             .loop);
-  }
-  return loop;
+  return *loops_.emplace_back(std::string(name), std::make_unique<EpollLoop>(*connector_, busy_poll_duration_)).loop;
 }
 
 void PosixHost::add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) {
@@ -93,9 +82,7 @@ void PosixHost::start() {
   threads_.push_back(start_thread("connector", [this] { connector_->run(); }));
   for (const NamedLoop& entry : loops_) {
     threads_.push_back(start_thread(entry.name, [this, &entry] {
-      if (entry.name == prioritized_loop_name_ || entry.name == prioritized_loop_name_ + kWriteLoopSuffix) {
-        raise_thread_priority(entry.name);
-      }
+      if (entry.name == prioritized_loop_name_) raise_thread_priority(entry.name);
       entry.loop->run();
     }));
   }

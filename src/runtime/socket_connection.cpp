@@ -16,8 +16,6 @@ using FrameLength = std::uint32_t;
 constexpr std::size_t kRetainedBufferBytes = std::size_t{2} << 20;
 // With this much of a frame missing, the socket is read into the frame instead of the loop's buffer.
 constexpr std::size_t kMinInPlaceBytes = std::size_t{256} << 10;
-// A smaller write takes hardly longer than the wake-up of another thread.
-constexpr std::size_t kMinDeferredBytes = std::size_t{16} << 10;
 constexpr std::size_t kMaxReservationFactor = 64;
 
 void erase_prefix(std::string& buffer, std::size_t prefix_bytes) {
@@ -191,48 +189,13 @@ void SocketConnection::schedule_flush() {
 
 void SocketConnection::flush_output() {
   is_flush_scheduled_ = false;
-  // Its task schedules another flush. One that has not begun is taken back, so a starved write loop delays nothing
-  // more.
-  if (deferred_bytes_ > 0 && deferred_write_->is_executing()) return;
-  if (!end_deferred_write() && try_defer_write()) return;
   write_output();
   if (is_write_blocked_ == (get_queued_bytes() > 0)) return;
   is_write_blocked_ = !is_write_blocked_;
   CHECK(loop_.watch_socket(EPOLL_CTL_MOD, socket_, is_write_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN, *this));
 }
 
-void SocketConnection::encrypt_output() {
-  if (plaintext_output_.empty()) return;
-  if (!tls_->encrypt_bytes(plaintext_output_, output_)) abort_output();
-  erase_prefix(plaintext_output_, plaintext_output_.size());
-}
-
-bool SocketConnection::try_defer_write() {
-  EventLoop* write_loop = loop_.get_write_loop();
-  if (!write_loop || is_write_blocked_ || !backlog_.empty() || get_queued_bytes() < kMinDeferredBytes) return false;
-  encrypt_output();
-  if (written_bytes_ != 0 || output_.empty() || output_.capacity() > kRetainedBufferBytes) return false;
-  if (!deferred_write_) deferred_write_ = std::make_shared<DeferredWrite>();
-  deferred_bytes_ = output_.size();
-  deferred_write_->start_write(socket_.get_number(), output_);
-  write_loop->post([&loop = loop_, self = self_, write = deferred_write_] {
-    write->execute_write();
-    loop.post([self] {
-      if (*self != nullptr && (*self)->deferred_bytes_ > 0) (*self)->schedule_flush();
-    });
-  });
-  return true;
-}
-
-bool SocketConnection::end_deferred_write() {
-  if (deferred_bytes_ == 0) return false;
-  const std::size_t sent_bytes = deferred_write_->end_write(output_);
-  if (sent_bytes > 0) loop_.record_socket_operation(sent_bytes, /*received_bytes=*/0);
-  return sent_bytes < std::exchange(deferred_bytes_, 0);
-}
-
 void SocketConnection::write_output() {
-  end_deferred_write();
   while (write_buffer() && !backlog_.empty()) {
     backlog_bytes_ -= backlog_.front().size();
     (tls_ ? plaintext_output_ : output_) = std::move(backlog_.front());
@@ -241,7 +204,10 @@ void SocketConnection::write_output() {
 }
 
 bool SocketConnection::write_buffer() {
-  encrypt_output();
+  if (!plaintext_output_.empty()) {
+    if (!tls_->encrypt_bytes(plaintext_output_, output_)) abort_output();
+    erase_prefix(plaintext_output_, plaintext_output_.size());
+  }
   if (written_bytes_ == output_.size()) return true;
   const ssize_t sent_bytes =
       ::send(socket_.get_number(), output_.data() + written_bytes_, output_.size() - written_bytes_, MSG_NOSIGNAL);
@@ -266,7 +232,6 @@ void SocketConnection::abort_output() {
 }
 
 void SocketConnection::close_socket() {
-  end_deferred_write();
   admission_.reset();
   release_frame_budget();
   is_output_closed_ = true;

@@ -6,7 +6,6 @@
 #include <string>
 
 #include "runtime/connector.h"
-#include "runtime/deferred_write.h"
 #include "runtime/epoll_loop.h"
 
 namespace tillerkv {
@@ -26,7 +25,7 @@ class SocketConnection final : public Connection {
   void send_frame(const google::protobuf::MessageLite& message) override;
   void hold_output(bool is_held) override;
   std::size_t get_queued_bytes() const override {
-    return plaintext_output_.size() + output_.size() - written_bytes_ + backlog_bytes_ + deferred_bytes_;
+    return plaintext_output_.size() + output_.size() - written_bytes_ + backlog_bytes_;
   }
   std::uint64_t get_received_bytes() const override { return received_bytes_; }
   Role get_peer_role() const override { return peer_role_; }
@@ -47,11 +46,6 @@ class SocketConnection final : public Connection {
   void release_frame_budget();
   void reject_frame(const Error& error);
   void schedule_flush();
-  void encrypt_output();
-  // Hands a large output to the write loop, if there is one, and returns whether it did.
-  bool try_defer_write();
-  // Returns whether it left bytes unsent.
-  bool end_deferred_write();
   void write_output();
   // Returns whether the socket has taken all frames before backlog_.
   bool write_buffer();
@@ -79,8 +73,6 @@ class SocketConnection final : public Connection {
   // copies resident.
   std::list<std::string> backlog_;
   std::size_t backlog_bytes_ = 0;
-  std::shared_ptr<DeferredWrite> deferred_write_;  // Created by the first one.
-  std::size_t deferred_bytes_ = 0;                 // Not 0 until the deferred write has ended. They precede output_.
   std::uint64_t received_bytes_ = 0;
   ConnectPhase connect_phase_ = ConnectPhase::complete;
   bool is_flush_scheduled_ = false;

@@ -49,11 +49,9 @@ struct Endpoint : ConnectionHandler {
 class HostTest : public testing::Test {
  protected:
   void start_host(Duration handshake_timeout = 60s) {
-    host = PosixHost::create({.listen_address = "127.0.0.1:0",
-                              .handshake_timeout = handshake_timeout,
-                              .limits = limits,
-                              .prioritized_loop_name = "test"})
-               .value();
+    host =
+        PosixHost::create({.listen_address = "127.0.0.1:0", .handshake_timeout = handshake_timeout, .limits = limits})
+            .value();
     loop = &host->create_loop("test");
     host->add_acceptor(Service::client, *loop, [this](std::unique_ptr<Connection> connection) {
       Endpoint& endpoint = accepted.emplace_back(std::move(connection));
@@ -139,42 +137,6 @@ TEST_F(HostTest, DeliversFramesLargerThanSocketBuffersInOrder) {
   });
   first_accepted.get_future().get()->close_error.get_future().wait();
   EXPECT_TRUE(client->texts == texts);
-}
-
-// The sizes cover writes that are complete, partial, and too large to be deferred. The peer is on the same loop.
-TEST_F(HostTest, DeliversFramesInOrderWhileWritesAlternateBetweenThreads) {
-  start_host();
-  std::vector<std::string> texts;
-  texts.reserve(400);
-  for (int index = 0; index < 400; ++index) texts.emplace_back(std::size_t{1} << (index * 7 % 22), 'a' + index % 26);
-  run_on_loop([&] {
-    client.emplace(loop->connect(get_address(), Service::client));
-    client->close_after_count = texts.size();
-  });
-  for (std::size_t index = 0; index < texts.size(); ++index) {
-    run_on_loop([&] {
-      client->connection->send_frame(make_message(texts[index]));
-      if (index % 3 != 0) std::this_thread::sleep_for(300us);
-    });
-  }
-  first_accepted.get_future().get()->close_error.get_future().wait();
-  EXPECT_TRUE(client->texts == texts);
-}
-
-TEST_F(HostTest, WritesDeferredFrameBeforeLaterOneWhenConnectionIsDestroyed) {
-  start_host();
-  run_on_loop([&] { client.emplace(loop->connect(get_address(), Service::client)); });
-  const std::string deferred(20'000, 'd');
-  Endpoint& server = *first_accepted.get_future().get();
-  run_on_loop([&] {
-    server.connection->send_frame(make_message(deferred));
-    loop->post([&] {
-      server.connection->send_frame(make_message("last"));
-      server.connection.reset();
-    });
-  });
-  client->close_error.get_future().wait();
-  EXPECT_THAT(client->texts, ElementsAre(deferred, "last"));
 }
 
 TEST_F(HostTest, ReportsServiceThatIsNotOffered) {
