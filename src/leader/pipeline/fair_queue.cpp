@@ -1,5 +1,7 @@
 #include "leader/pipeline/fair_queue.h"
 
+#include <algorithm>
+
 #include "common/test_hooks.h"
 
 namespace tillerkv {
@@ -25,9 +27,8 @@ bool FairQueue::exceeds_backlog(const PendingRequest& pending) const {
   if (expensive_backlog_ < kMaxExpensiveBacklog || pending.request->generation != 0 || pending.request->is_repeated) {
     return false;
   }
-  const auto entry = connections_.find(get_connection(pending));
-  return pending.is_commit && entry != connections_.end() && entry->second.expensive_count > 0 &&
-         is_limited(entry->first);
+  const ConnectionKey key = get_connection(pending);
+  return pending.is_commit && is_limited(key) && std::ranges::find(expensive_order_, key) != expensive_order_.end();
 }
 
 bool FairQueue::is_limited(const ConnectionKey& connection) const {
@@ -40,7 +41,7 @@ void FairQueue::hold_request(PendingRequest&& pending) {
   const auto [entry, is_new] = connections_.try_emplace(get_connection(pending));
   if (is_new) turns_.push_back(entry->first);
   if (is_expensive(pending)) {
-    ++entry->second.expensive_count;
+    expensive_order_.push_back(entry->first);
     expensive_backlog_ += compute_pause(pending);
   }
   // A long wait would retain the blocks of other connections' requests.
@@ -64,11 +65,11 @@ void FairQueue::take_turns() {
 bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
   const bool has_limits = is_limited(key);
   const auto is_early = [&](const PendingRequest& pending) {
-    return has_limits && is_expensive(pending) && now_ < next_expensive_time_;
+    return has_limits && is_expensive(pending) && (now_ < next_expensive_time_ || expensive_order_.front() != key);
   };
   if (is_early(connection.get_next_request())) {
     count_probe("expensive_request_delayed");
-    waits_for_time_ = true;
+    waits_for_time_ |= now_ < next_expensive_time_;
     return false;
   }
   const bool is_congested = has_limits && available_bytes_ <= 0;
@@ -83,11 +84,12 @@ bool FairQueue::take_turn(const ConnectionKey& key, Connection& connection) {
   while (connection.balance > 0 && connection.has_requests() && !is_early(connection.get_next_request())) {
     PendingRequest& pending = connection.requests[connection.released_count++];
     if (is_expensive(pending)) {
-      --connection.expensive_count;
+      expensive_order_.erase(std::ranges::find(expensive_order_, key));
       expensive_backlog_ -= compute_pause(pending);
       next_expensive_time_ = now_ + compute_pause(pending);
     }
-    connection.balance -= std::max(compute_cost(pending), kMinCost);
+    // An expensive request pays for its work with the pause.
+    connection.balance -= std::max(is_expensive(pending) ? pending.byte_count : compute_cost(pending), kMinCost);
     available_bytes_ -= pending.byte_count;
     output_.push_back(std::move(pending));
   }

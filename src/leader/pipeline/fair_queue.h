@@ -69,7 +69,6 @@ class FairQueue {
 
     std::vector<PendingRequest> requests;
     std::size_t released_count = 0;  // So many of the first requests have been moved.
-    std::size_t expensive_count = 0;
     std::int64_t balance = 0;
     std::uint64_t last_batch_number = 0;  // Of its last turn.
   };
@@ -107,7 +106,8 @@ class FairQueue {
   std::deque<ConnectionKey> turns_;
   std::array<SmallCommit, 2> small_commits_;  // The newest, and the newest of another connection.
   Instant next_expensive_time_;
-  Duration expensive_backlog_{};  // The pauses of the requests in connections_.
+  std::deque<ConnectionKey> expensive_order_;  // One for each expensive request in connections_, oldest first.
+  Duration expensive_backlog_{};               // The pauses of the requests in connections_.
 
   // Of the open batch.
   std::uint64_t batch_number_ = 0;

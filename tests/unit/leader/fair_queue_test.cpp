@@ -84,6 +84,18 @@ TEST_F(FairQueueTest, RefundedRequestDelaysNoOther) {
   EXPECT_THAT(form_batch(), ElementsAre(1));
 }
 
+TEST_F(FairQueueTest, ExpensiveRequestsTakeTheirTurnsInOrderOfArrival) {
+  add_commit(1, kLargeBytes, kExpensiveWork);
+  add_commit(1, kLargeBytes, kExpensiveWork);
+  add_commit(3);
+  EXPECT_THAT(form_batch(), ElementsAre(1, 3));
+  add_commit(2, kLargeBytes, kExpensiveWork);
+  for (const std::uint32_t expected_id : {1, 2}) {
+    now_ = queue_.get_release_time().value();
+    EXPECT_THAT(form_batch(), ElementsAre(expected_id));
+  }
+}
+
 TEST_F(FairQueueTest, OwnSmallCommitsDelayNoExpensiveRequest) {
   add_commit(1);
   add_commit(1, kLargeBytes, kExpensiveWork);
