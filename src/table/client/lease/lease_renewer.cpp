@@ -23,6 +23,11 @@ Duration LeaseRenewer::get_reply_timeout() const {
 
 Duration LeaseRenewer::get_max_silence() const { return kMaxTimeoutsWithoutQuorum * get_reply_timeout(); }
 
+Duration LeaseRenewer::get_unloaded_max_silence() const {
+  return kMaxTimeoutsWithoutQuorum *
+         std::max(options_.lease_duration + discovery_.get_lease_extension(), 2 * election_round_trip_);
+}
+
 bool LeaseRenewer::count_tick() {
   const auto silent_tick_count = static_cast<std::int64_t>(++tick_count_ - contact_tick_);
   return silent_tick_count * get_tick_interval() <= get_max_silence();

@@ -44,6 +44,8 @@ class LeaseRenewer {
   Duration get_reply_timeout() const;
   // After this long without a reply from a quorum, the writer must give up.
   Duration get_max_silence() const;
+  // The same without the current round trip, which includes the wait behind appends.
+  Duration get_unloaded_max_silence() const;
   // Counts one tick. Returns false if no quorum has replied for get_max_silence().
   bool count_tick();
   // Call it once per tick.

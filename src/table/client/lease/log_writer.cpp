@@ -171,7 +171,7 @@ void LogWriter::update_backlog() {
   const std::uint64_t index = membership_.find_quorum_value([](const ReplicaProgress& progress) {
     return progress.is_counted() ? std::max(progress.received_index, progress.durable_index) : 0;
   });
-  backlog_.record_receipt(index, renewer_.get_max_silence(), loop_.get_time());
+  backlog_.record_receipt(index, renewer_.get_unloaded_max_silence(), loop_.get_time());
 }
 
 void LogWriter::update_commit() {
