@@ -245,6 +245,9 @@ Result<void> ShardWriter::write_missing_rows(const KeyRange& range, std::vector<
 Result<void> ShardWriter::ingest_missing_rows(const Ingestion& ingestion) {
   CHECK_EQ(ingestion.ranges.size(), 1U);
   invalidate_refill_replay(ingestion.ranges.front());
+  // Such rows keep the versions of another store, so equal values do not make them valid at the version of a later
+  // copy.
+  if (ingestion.has_outdated_rows) view_.layout.distrusted.fill_range(ingestion.ranges.front());
   view_.layout.past.add_range(ingestion.ranges.front(), ingestion.version, ingestion.version);
   has_unwritten_ranges_ = true;
   return write_entries(&ingestion);

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -74,6 +75,20 @@ TEST_F(PinTest, SnapshotsSurviveRebuildOfEveryReplica) {
     EXPECT_TRUE(cluster.read_direct('a', request_keys({"k001"}, snapshots.back())).lacks_version());
     for (const char holder : {'b', 'c'}) expect_snapshots(holder);
   }
+}
+
+// Known issue: nothing adds the history to a replica that was rebuilt without it.
+TEST_F(PinTest, ExpectedFailureRebuildRestoresThirdCopyOfSnapshot) {
+  const Version version = open_snapshot();
+  cluster.stop_server('a');
+  cluster.get_server('a').disk = {};
+  cluster.run_commits(3s);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  cluster.start_server('a');
+  wait_for_copy('a');
+  cluster.run_commits(10s);
+  const bool lacks_version = cluster.read_direct('a', request_keys({"k001"}, version)).lacks_version();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_version), "lacks_version");
 }
 
 TEST(UnpinnedVersionTest, SurvivesRebuildOfEveryReplica) {

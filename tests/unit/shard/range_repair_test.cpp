@@ -684,6 +684,34 @@ TEST_P(FileCopyTest, CopiesWholeFilesOnlyFromClusterVersion5) {
 
 INSTANTIATE_TEST_SUITE_P(FailureCounts, FileCopyTest, testing::Values(0, 3));
 
+// The rows of a file keep the versions of its source, which may exceed the base version. Only the patch hides those,
+// so a comparison of values must not accept them. The parameter is 1 for a restart of the target.
+class InterruptedFileCopyTest : public FileCopyTest {};
+
+TEST_P(InterruptedFileCopyTest, RewritesRowsOfFileWithoutItsPatch) {
+  std::optional<KeyRange> file_range;
+  cluster.network.set_filter([&](const SimulatedFrame& frame) {
+    if (file_range || frame.get_type() != proto::Message::kCopyRequest) return FrameAction::deliver;
+    const proto::CopyRequest request = frame.decode_message().copy_request();
+    if (request.kind() != proto::CopyRequest::FILE_PATCH) return FrameAction::deliver;
+    file_range = {request.begin(), request.end()};
+    return FrameAction::drop;
+  });
+  cluster.cluster_version = kClusterVersion5;
+  cluster.change_shards({{"", "abc", "d"}});
+  cluster.scheduler.run_for(3s);
+  if (GetParam() == 1) restart_server('d');
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  cluster.network.set_filter(nullptr);
+  AvailableRanges rewritten;
+  for (const KeyRange& range : cluster.get_server('d').disk.erased_ranges) rewritten.fill_range(range);
+  const KeyRange range = file_range.value_or(KeyRange{"", "z"});
+  EXPECT_TRUE(rewritten.find_range(range.begin, range.end));
+  EXPECT_EQ(cluster.scan_server('d'), kRowCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, InterruptedFileCopyTest, testing::Values(0, 1));
+
 class BackgroundScrubTest : public RangeRepairTest {
  protected:
   explicit BackgroundScrubTest(std::uint64_t seed = 1) : RangeRepairTest(get_scrub_options(), seed) {}
