@@ -58,3 +58,6 @@ These are real processes on a shared machine, in one run of each version.
 With the link test and the second connection, but without the probes of other processes, the first case had 1 or 2 elections in each overload.
 
 **A wrong guess:** that the appends in flight had to be bounded more tightly. With 32 kB plus 100 ms of the link instead of 512 KiB plus 600 ms, the goodput was 1,231 instead of 1,223 commits/s, so that was not kept.
+
+Small clusters lose no measurable time in a failover. With 5 nodes at 2,000 commits/s, in three alternating runs on a heavily shared machine, nine pauses of the leader stalled commits for 20 to 40 ms at 6b8db830 and 22 to 41 ms now, with medians of 24 ms in both.
+Six kills stalled them for 19 to 24 ms and 21 to 35 ms. The median commit took 3.2 to 9.6 ms and 4.8 to 8.5 ms, so the machine's noise hides any smaller difference.
