@@ -84,6 +84,9 @@ Each row below changes one thing in be199bd0. The figures are ns of the `lease` 
 On a shared machine with a load average of 25 to 50, the same traffic took 2,417 and 2,140 ns before the hashes and the handle (43d0be5f), 2,047 and 1,902 with
 them (d0bfe8fd), and 1,437 in one run with the plain path (824d5426).
 
+The failover stall was measured only at low load, on a shared machine with a load average near 100: 5 nodes, 3,000 commits/s, three alternating runs of three kills.
+The medians were 64, 42 and 102 ms for 0.4.0, and 57, 39 and 28 ms for f9d4e914.
+
 ## What failed, and wrong guesses
 
 - **Hashes from the I/O threads would remove most of the time.** They gained 13%. The profile stayed flat, with about 100 functions and, by a count, 60 cache lines for each commit.
