@@ -67,4 +67,4 @@ A server that was slow replaces no slow member for 10 minutes. [Slowing the comm
 On real processes with a fourth table server, on a shared machine, the member was replaced 4 to 5 s after its link became slow. The longest stall at the second failure was 45, 54 and 387 ms in three runs, against 30 s.
 
 **A wrong guess.** The first version canceled the change if the learner fell behind too. A learner that copies the large records of a bulk load falls behind when counted in records, so two other runs canceled a healthy spare, and stalled for 30 s.
-The change is now canceled only if a dead member must be replaced first. That fix has a scenario, and was not repeated on real processes.
+The change is now canceled only if a dead member must be replaced first. With that fix, one run of two rounds stalled for at most 548 ms, which included an election that was not traced.

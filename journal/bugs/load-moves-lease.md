@@ -8,5 +8,5 @@
 - **Cost:** A leader with a round trip of 25 to 100 ms stays for 30 s, as in 7d41fee.
 - **Open:** That delay. `HandsOverAfter2SecondsOfModerateLatency` has the latencies and times of the test before 2174ac5, and is expected to fail. eee9992 is the failed attempt.
 
-**Present tests.** 5dcc85a8 introduced [one handover rule](../handover-rule.md). `SuccessorTest.OverloadedClusterHandsOverAtMostThreeTimes`,
+**Present tests.** 5dcc85a8 introduced [one handover rule](../handover-rule.md). `SuccessorTest.OverloadedClusterKeepsLeader`,
 `BusyLeaderKeepsLease` and `HandoverRuleTest.HandsOverAfter2SecondsOfModerateLatency`, which passes.

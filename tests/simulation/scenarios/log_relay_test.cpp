@@ -278,6 +278,7 @@ TEST_F(LogRelayTest, LargeClusterGetsOneWritePerMillisecond) {
   options.node.leader.total_node_batch_count = 6100;
   start_cluster(options, /*has_workload=*/false);
   std::vector<Database> databases;
+  databases.reserve(8);
   for (int index = 0; index < 8; ++index) databases.push_back(connect_client(get_follower(index)));
   std::set<Duration> arrival_times;
   intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
