@@ -9,15 +9,18 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 | 05028c2 | Release 0.1.0 |
 | 7d41fee | The release after it, which has no number of its own |
 | 32570ad | Release 0.2.0 |
-| 6a666fef | Release 0.3.0. All later commits belong to 0.4.0 |
+| 6a666fef | Release 0.3.0 |
+| 6b8db830 | Release 0.4.0. All later commits belong to 0.5.0 |
 
 [fix-reviews/](fix-reviews) has the model-labelled tests of the fixes of 0.4.0, and [one page](costs-of-0-4-0.md) has their measured cost.
 
 ## Decisions
 
 - [Opening sessions without delaying commits](activation.md)
+- [Actor hosts](actor-hosts.md)
 - [Row store costs that grew with size or age](aging.md)
 - [The cost of applying a commit](apply-cost.md)
+- [Archiving imported rows before their publication](archive-before-publication.md)
 - [The continuous archive](archive.md)
 - [Backup, restore and metrics](backup.md)
 - [Baseline](baseline.md)
@@ -56,8 +59,10 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Sizing figures from before zones and imports](earlier-sizing.md)
 - [The event loop](event-loop.md)
 - [Failure detector](failure-detector.md)
+- [Sharing the leader between connections](fair-queue.md)
 - [False elections](false-elections.md)
 - [Faults on real processes, and fuzzing](fault-tests.md)
+- [Copies of whole files](file-copies.md)
 - [Ingesting row files](file-ingestion.md)
 - [Flow control between the nodes and the leader](flow-control.md)
 - [A GC watermark in the log](gc-watermark.md)
@@ -78,27 +83,34 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Lease fencing](lease-fencing.md)
 - [Assumptions about libraries and the kernel](library-assumptions.md)
 - [A log replica that falls behind](log-catch-up.md)
+- [Compression of the log's links](log-compression.md)
 - [Log record format 3](log-record-format.md)
 - [Log storage](log-storage.md)
 - [The parts of the log writer](log-writer-parts.md)
 - [Long transactions](long-transactions.md)
 - [Lost ranges](lost-ranges.md)
+- [Message budgets](message-budgets.md)
+- [A rebuild copies the newest rows first](newest-rows-first.md)
 - [When a client leaves its node](node-selection.md)
 - [Costs of operations outside the arcade workload](operation-costs.md)
 - [Storing outcomes](outcome-rows.md)
 - [Owner leases](owner-leases.md)
 - [One detector for every choice of a peer](peer-selection.md)
 - [Open snapshots and read memory](pins.md)
+- [What a split, a merge and a move are worth](placement-costs.md)
 - [Server reports off the commit thread](placement-thread.md)
 - [A popular actor keeps its reservation for its backlog](popular-actors.md)
 - [Which servers must return after a power loss](power-loss-recovery.md)
 - [A Spin model of the lease protocol](protocol-model.md)
+- [Batches, pacing and proxies between the nodes and the leader](proxies.md)
 - [Repairing only what was lost](range-repair.md)
 - [The read path](read-path.md)
 - [Bugs known from the refused changes](refused-changes.md)
 - [Stalls that were reported under full load](reported-stalls.md)
+- [A budget for reservations](reservation-budget.md)
 - [Restores from an archive, and the standby cluster](restore.md)
 - [Retry storm and overload](retry-storm.md)
+- [Fewer bytes for each row: compression, filters, the planner and the write buffer](row-compression.md)
 - [Row storage](row-storage.md)
 - [Scale-out](scale-out.md)
 - [Separate machines: failover, sustained load and the promise check](separate-machines.md)
@@ -106,6 +118,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Shard placement, trimming and throttling](shard-placement.md)
 - [Deterministic simulation](simulation.md)
 - [Tests of size on separate machines](size-tests.md)
+- [A faster thread for decisions](staged-leader.md)
 - [Standbys that lag](standby-lag.md)
 - [Storage errors](storage-errors.md)
 - [Narrow store interfaces](store-interfaces.md)
@@ -113,6 +126,8 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Successors that can carry the load](successors.md)
 - [Table server faults](table-failover.md)
 - [Takeover](takeover.md)
+- [A first run of the target with actor hosts](target-preview.md)
+- [Running the tests in phases](test-phases.md)
 - [Where the time goes](time-breakdown.md)
 - [TLS, roles and commit point tags](tls.md)
 - [Topology differences](topology-differences.md)
