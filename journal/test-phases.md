@@ -8,11 +8,11 @@ Tests of real clusters failed intermittently while `./test` compiled beside them
 ## Decision
 
 `./test` has four phases, and syncs the file system after each: builds and linters; the C++ tests, the simulator and the fuzzers; the tests of real clusters; and the two files of tests that compile a project. The priorities are gone.
-Moving the clusters' data to tmpfs would also hide slow syncs, but the tests of full disks and of restart markers need real file systems, so it was not tried.
+Moving the clusters' data to tmpfs would also hide slow syncs, but would no longer test a real file system, and was not tried.
 
 | Timing risk | Change |
 | --- | --- |
 | `test_damaged_files_are_rebuilt`, one failure in ten runs | A replica finds a damaged block only when it reads it, and the test had stopped the other two by then. It now scrubs first |
 | The arcade tests' lease of 0.5 s | The engine takes the TTL as an argument. Only the engine whose lease must expire, and those of `play.py`, keep 0.5 s |
 | Rate limits and `prlimit` as synchronization in `tests/operations` | Transfers are held at a barrier (47117c84). Limits remain where they are the fault itself |
-| Competing consumers, the raw-frame tests and the throttling test | Unchanged. They need syncs of about 90 ms, pauses of seconds, or repeated elections, which only concurrent builds have caused |
+| Competing consumers, the raw-frame tests and the throttling test | Unchanged. They need syncs of about 90 ms, pauses of seconds, or repeated elections, which the phases make unlikely but do not rule out |
