@@ -26,3 +26,12 @@ The game's median p99 over three periods was 7.3 ms with the report and 5.0 ms w
 
 The cost is that slow functions fail which used to commit, such as one of 1.5 s against 60 callers of the same key. One that delays few commits may still delay them long:
 4 writers for 5 s, or one for 20 s.
+
+## Small transactions are exempt
+
+That rule failed the game itself. With 200 engines on separate machines, 784 trades of two actors failed in 15 faults at 180,000 commits/s, and others under overload ([target-preview.md](target-preview.md)).
+A stall or a slow read had lengthened their last attempt to between 40 ms and 4.6 s, and the pipeline of a popular actor then used up the budget at once. The advice to use a smaller transaction could not help them.
+
+The leader cannot see how many rows a range holds, but it sees whose commits it delays. The budget now applies only once a reservation has held the writers of 24 different keys, which exceeds the 20 keys of the largest action.
+The report reaches that after 24 commits. With 32, the p99 in `ClientIsolationTest` was 23 ms, above its limit of 20. A slow function on a few keys commits again, and delays their writers as in 0.4.0, so the paragraph above on its cost no longer holds for it. `SlowFunctionTest` and `ReservationLimitsTest` run with the default budget again, and fail without this rule.
+It was not run on separate machines.

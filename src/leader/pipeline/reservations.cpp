@@ -25,6 +25,9 @@ constexpr Duration kMinRefusedTimeout = 1s;
 constexpr std::size_t kMaxAscendingRunCount = 512;
 // A shorter reservation delays nobody enough to need a cooldown or a budget.
 constexpr Duration kMinCooledDuration = 20ms;
+// The budget applies once a reservation has delayed the writers of this many keys. A smaller transaction cannot be
+// divided, and a stall of the cluster makes its attempts look slow.
+constexpr std::size_t kMinBudgetedKeyCount = 24;
 constexpr std::size_t kMaxExhaustedTokenCount = 1024;
 // A cooldown holds every request for this much more than kReservationMargin.
 constexpr Duration kMinSlowDuration = 200ms;
@@ -150,6 +153,10 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
     pending.has_bypassed_reservation = true;
     return false;
   }
+  if (blocker->delayed_key_hashes.size() < kMinBudgetedKeyCount) {
+    const std::size_t key_hash = competing_key_hashes_[std::ranges::find(competitors, blocker) - competitors.begin()];
+    if (std::ranges::count(blocker->delayed_key_hashes, key_hash) == 0) blocker->delayed_key_hashes.push_back(key_hash);
+  }
   if (is_first_hold) charge_delay(pending, *blocker, now);
   if (!has_capacity(pending)) {
     refuse_request(pending, compute_retry_delay(blocker->expiry_time, now), now);
@@ -181,6 +188,7 @@ bool Reservations::may_compete(const RequestView& request) const {
 
 const std::vector<Reservations::Reservation*>& Reservations::find_competitors(const RequestView& request) {
   competitors_.clear();
+  competing_key_hashes_.clear();
   const auto find_overlaps = [this](std::string_view begin, std::string_view end, bool needs_scan) {
     if (competitors_.size() >= kMaxLookupCount || !filter_.may_overlap({begin, end})) return;
     matches_.clear();
@@ -190,6 +198,7 @@ const std::vector<Reservations::Reservation*>& Reservations::find_competitors(co
       if (range.reads && !range.reads->overlaps_range(begin, end)) continue;
       if (range.is_scan || !needs_scan) competitors_.push_back(range.reservation);
     }
+    competing_key_hashes_.resize(competitors_.size(), std::hash<std::string_view>()(begin));
   };
   const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, next_version_) : std::string();
   const std::string_view writes = request.has_versionstamp ? std::string_view(stamped) : request.mutations;
@@ -214,7 +223,8 @@ void Reservations::charge_delay(const PendingRequest& pending, Reservation& rese
   // One that asks for a reservation contends with the owner, and would delay others in its turn.
   if (pending.request->reservation_ms != 0 || reservation.expiry_time <= now) return;
   reservation.charged_delay += std::max(std::min(reservation.attempt_end_time, pending.hold_deadline), now) - now;
-  if (reservation.charged_delay <= delay_budget_) return;
+  if (reservation.charged_delay <= delay_budget_ || reservation.delayed_key_hashes.size() < kMinBudgetedKeyCount)
+    return;
   count_probe("reservation_exceeds_budget");
   ++exhausted_count_;
   if (exhausted_tokens_.size() == kMaxExhaustedTokenCount) exhausted_tokens_.pop_front();
@@ -229,8 +239,7 @@ bool Reservations::try_fail_run(const RequestView& request, proto::CommitReply& 
   reply.set_exceeds_reservation_budget(true);
   *reply.mutable_error()->mutable_message() += fmt::format(
       ". The function takes {} ms, and reserving its reads for that long would delay other commits by more than {} s "
-      "in "
-      "total; read from a snapshot, or use smaller transactions",
+      "in total; read from a snapshot, or use smaller transactions",
       to_milliseconds(estimate_attempt_duration(request)), delay_budget_ / 1s);
   return true;
 }

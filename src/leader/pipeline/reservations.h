@@ -110,8 +110,9 @@ class Reservations {
     std::optional<Duration> min_held_duration;
     Instant attempt_end_time;  // The estimate of its last grant. Unset for a short attempt, which is not charged.
     Duration charged_delay{};
-    bool is_long = false;  // Its last grant exceeds kMaxDuration.
-    OriginId origin = 0;   // Of its last grant.
+    std::vector<std::size_t> delayed_key_hashes;  // Of the first distinct keys whose writers it has held.
+    bool is_long = false;                         // Its last grant exceeds kMaxDuration.
+    OriginId origin = 0;                          // Of its last grant.
   };
 
   // If false, the hashes of `request` prove that it has no competitor.
@@ -152,6 +153,7 @@ class Reservations {
   RefusedCommits refused_commits_;
   std::vector<IndexedRange*> matches_;
   std::vector<Reservation*> competitors_;
+  std::vector<std::size_t> competing_key_hashes_;  // For each of competitors_, of the request's key.
   Version next_version_ = 0;
   std::size_t held_count_ = 0;
   std::size_t held_bytes_ = 0;

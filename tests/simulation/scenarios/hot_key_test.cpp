@@ -136,10 +136,7 @@ TEST_F(HotKeyTest, ConcurrentSlowFunctionsCommitAndStarveNoFastClient) {
 class SlowFunctionTest : public HotKeyTest, public testing::WithParamInterface<int> {};
 
 TEST_P(SlowFunctionTest, ConsecutiveReservationsStarveNoQueueOfFastCalls) {
-  ClusterOptions options = get_default_options();
-  // The default budget would end the longest of these reservations.
-  options.node.leader.reservation_delay_budget = 24h;
-  start_cluster(options, /*has_workload=*/false);
+  start_cluster(get_default_options(), /*has_workload=*/false);
   const Database database = connect_client(get_follower());
   for (int count = 0; count < 60; ++count) {
     fast_clients_.push_back(repeat_paced_increments(database, is_stopped_));

@@ -12,8 +12,6 @@ class ReservationLimitsTest : public Scenario {
   void SetUp() override {
     ClusterOptions options = get_default_options();
     options.table.log.storage.segment_bytes = 4 << 20;
-    // The default budget would end most of these reservations before they reach another limit.
-    options.node.leader.reservation_delay_budget = 24h;
     start_cluster(options, /*has_workload=*/false);
   }
 
