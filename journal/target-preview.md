@@ -41,3 +41,46 @@ The log members stayed at 8,000 to 10,400 packets/s, the leader sent 1.2 to 1.7 
 
 `bench.scale` started 212 servers, loaded them, and ran its phases by itself. When an engine reported a failed call, all 43 machines stopped within 20 s, and kept the earlier summaries.
 For the next run: select table machines by a short load, wait until no shard is moving after the load, and fetch less than 1.4 MB from each machine.
+
+## Question for a second run
+
+After the fixes for findings 1, 2, 4 and 5, compressed batches and log records, and a wait for the shards to spread, which rate does the same size hold, and how long do players wait after a failure?
+
+## Second run
+
+The build was db2c88c5, with the same layout on a new cluster, whose hosts took little CPU time: at most a tenth of the table servers' and the leader's. It cost 60 core-hours. Each figure is of one run of 34 s, which started with cold caches.
+
+| Phase | Took | Limit | Finished | Leader's machine | Busiest row server | What limited it |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load 10,000,000 actors | 31 s, and about 135 s until no shard moved | 15 s | 30.8; 31.0; 31.2 s | | | The rows start on three servers |
+| Start 200 hosts, until every group has an owner | 0.13 to 0.47 s | About 0.05 s | 0.06; 0.10; 0.17 s before the third phase | | | The groups were balanced after 1.7 s |
+| A commit at 100,000/s, 71% misses | **Typical 16.7 ms, slowest 1% 28 ms** | 9 ms, of the floor program at 60,000/s | The p99: 28; 45; 80 ms | 2.4 / 1.3 / 0 / 3.9; 35,000 packets/s | 1.4 / 1.3 / 0 / 4.6; 40,500 packets/s | Of a mean 14 ms, 1.6 were in the node, 0.8 in the leader's queue and 4.8 in the log. A read took 3 ms |
+| 200,000/s, 59% misses | **Held. Typical 28 ms, slowest 1% 85 ms** | 19 ms | The p99: 85; 123 ms; 8 s | 3.4 / 1.4 / 0 / 2.7; 37,800 packets/s | 2.1 / 1.5 / 0 / 3.4; 71,000 packets/s | Of a mean 25 ms, 1.8, 2.1 and 9.0. The last engine had 13% aborts, so probably the most popular actor |
+| 300,000/s offered, 51% misses | **223,000/s**, typical 577 ms | 377,000/s | The p99: 29; 36; 42 s | 4.2 / 1.5 / 0 / 1.7; 37,400 packets/s | 1.9 / 1.3 / 0 / 4.0; 40,500 packets/s | The leader's machine. Its `lease` thread ran for 74% and was queued for the rest, beside six other engines that took 2.6 cores. It received 103 MB/s and sent 100 |
+| Verify | 4.6 s | | | | | |
+
+The peak is thus twice that of 0.4.0 with 200 engines, which was stateless and ran on other machines, and three quarters of the target. The log members stayed at 12,200 to 13,200 packets/s, and the leader sent about 1.1 times the log's bytes. There was no election without a fault, not even in the overload.
+
+**Faults at 180,000 commits/s miss every goal.** Five kills and five pauses of the leader with its engine, the loss of the leader and both standbys, a paused zone and a lost table server followed each other every 8 s. The plan's own interval is 20 s.
+
+| Fault | Stall of the median engine; of the worst, ms | Lease ended, worst engine, ms | Player wait, ms | Other players' p99 on the median engine, ms |
+| --- | --- | --- | --- | --- |
+| None | 17 to 33; 44 | | | 62 to 138 |
+| The first kill, pause and kill | 179, 144, 75; up to 389 | 790 to 1,480 over all kills | 1,780; 1,000; 1,670 | 2,200; 270; 2,140 |
+| The later kills | 120 to 158 | | 4,200 to 39,000 | 11,000 to 16,000 |
+| The later pauses | 403 to 496; up to 600 | 810 to 1,610 over all pauses | 1,300 to 49,000 | 1,200 to 17,000 |
+| Leader and standbys; zone | 344; 66 | 2,020; 1,710 | 27,000; 20,000 | 20,000; 16,000 |
+
+The cluster had only a fifth of its capacity to spare, and did not drain one fault's backlog before the next. It committed 165,000/s over the phase. No healthy lease ended, and no action was abandoned or left without an outcome.
+
+Afterwards every item existed once and the gold was conserved, after 42.2 million commits. 214 runs of engines had failed calls, so they had not recorded their sums, and the script's verdict was negative.
+With the increments from their reports added by hand, the state counters were exact. The checksum of items and wallets could not be completed that way.
+
+## What stands in the way
+
+1. **The deciding thread takes 3.2 µs for each commit**, against the goal of 1 ([staged-leader.md](staged-leader.md)), and shares its machine with engines. That bounds the rate, and so the spare capacity that every recovery needs.
+2. **Popular actors fall behind and stay behind.** The slowest 1% waited for tens of seconds while the median stayed near 100 ms. The cause was not traced in this run; foreign writes that discard a pipeline are the known one.
+3. **A paused leader with a backlog is replaced only after 300 ms**, since load must cause no election ([false-elections.md](false-elections.md)). That is the stall of 400 to 600 ms of the later pauses.
+4. **A kill stalls the worst engine for about 300 ms**, although the successor serves within tens of milliseconds. Untraced; all 200 nodes then send directly, one batch in 20 ms, from a small window.
+5. **Trades failed with the error of the reservation budget**, 843 times, because finding 4 had not been fixed. It is now ([reservation-budget.md](reservation-budget.md#small-transactions-are-exempt)).
+6. **An engine still takes 230 to 310 µs for each commit.**
