@@ -48,7 +48,7 @@ After the fixes for findings 1, 2, 4 and 5, compressed batches and log records, 
 
 ## Second run
 
-The build was db2c88c5, with the same layout on a new cluster, whose hosts took little CPU time: at most a tenth of the table servers' and the leader's. It cost 60 core-hours. Each figure is of one run of 34 s, which started with cold caches.
+The build was db2c88c5, with the same layout on a new cluster, whose hosts took little CPU time: at most about a tenth of the table servers' and the leader's. It cost 60 core-hours. Each figure is of one run of 34 s, which started with cold caches.
 
 | Phase | Took | Limit | Finished | Leader's machine | Busiest row server | What limited it |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -81,6 +81,6 @@ With the increments from their reports added by hand, the state counters were ex
 1. **The deciding thread takes 3.2 µs for each commit**, against the goal of 1 ([staged-leader.md](staged-leader.md)), and shares its machine with engines. That bounds the rate, and so the spare capacity that every recovery needs.
 2. **Popular actors fall behind and stay behind.** The slowest 1% waited for tens of seconds while the median stayed near 100 ms. The cause was not traced in this run; foreign writes that discard a pipeline are the known one.
 3. **A paused leader with a backlog is replaced only after 300 ms**, since load must cause no election ([false-elections.md](false-elections.md)). That is the stall of 400 to 600 ms of the later pauses.
-4. **A kill stalls the worst engine for about 300 ms**, although the successor serves within tens of milliseconds. Untraced; all 200 nodes then send directly, one batch in 20 ms, from a small window.
+4. **A kill stalls the worst engine for about 300 ms**, although the successor serves after 45 to 130 ms. Untraced; all 200 nodes then send directly, one batch in 20 ms, from a small window.
 5. **Trades failed with the error of the reservation budget**, 843 times, because finding 4 had not been fixed. It is now ([reservation-budget.md](reservation-budget.md#small-transactions-are-exempt)).
 6. **An engine still takes 230 to 310 µs for each commit.**
