@@ -209,8 +209,8 @@ Future<std::uint64_t> Recorder::finish_cached_call(Event event, Source source,
     co_await resolve_outcome({error.client_id, error.sequence});
     co_return error.sequence;
   }
-  // A conflict ends a run that has exceeded the budget of a reservation.
-  if (!error.is_retryable && error.code != ErrorCode::conflict &&
+  const bool exceeds_budget = error.code == ErrorCode::conflict && options_.may_exceed_reservation_budget;
+  if (!error.is_retryable && !exceeds_budget &&
       error.code != (event.actor_id.empty() ? ErrorCode::session_fenced : ErrorCode::not_owner) &&
       error.code != ErrorCode::closed) {
     note_unexpected_error(event, "error that is not retryable, without pending writes", error);

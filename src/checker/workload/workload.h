@@ -51,6 +51,8 @@ struct WorkloadOptions {
   Duration max_short_timeout = 5ms;
   // Long-open transactions and snapshots wait up to this long between operations.
   Duration max_open_duration = 1s;
+  // Whether the leader's budget for reservations is so small that it can end a run of this workload.
+  bool may_exceed_reservation_budget = false;
   // The clock of the history. Default: that of the loop.
   std::function<Time()> get_time;
 };

@@ -144,6 +144,8 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
   vary_table_options(random, options.table);
   vary_node_options(random, options.node);
   vary_workload_options(random, focus, options.workload);
+  options.workload.may_exceed_reservation_budget =
+      options.node.leader.reservation_delay_budget < LeaderOptions().reservation_delay_budget;
   if (focus.has_owner_leases) add_owner_leases(options.workload);
   if (focus.has_actor_hosts) {
     options.workload.actor_set_count = 2;
