@@ -87,6 +87,25 @@ them (d0bfe8fd), and 1,437 in one run with the plain path (824d5426).
 The failover stall was measured only at low load, on a shared machine with a load average near 100: 5 nodes, 3,000 commits/s, three alternating runs of three kills.
 The medians were 64, 42 and 102 ms for 0.4.0, and 57, 39 and 28 ms for f9d4e914.
 
+### The peak for 60 s
+
+These runs compare 0.4.0 with db2c88c5, and so include every change of the release. They alternated on an otherwise idle 32-core VM with one ext4 disk, and all were verified.
+The host delayed the CPUs in the second run of 0.4.0 and the first of db2c88c5. Each cluster was new, with 2,000,000 actors. The commands are
+`python3 -m bench.throughput --threads 12 --cluster "--nodes 8" --steps concurrency:8192:60 --cached-sessions`, and for the last two rows
+`python3 -m bench.throughput --cluster "--nodes 3" --actors 20000 --steps rate:2000:8`.
+
+| | 0.4.0 | db2c88c5 | Goal |
+| --- | --- | --- | --- |
+| Commits/s | 187,300; 184,300; 195,800 | 222,200; 217,600; 207,900 | 1.3 times; the medians give 1.16 |
+| Server CPU for each commit, µs | 71.1; 61.6; 59.9 | 61.5; 59.9; 58.6 | 30 |
+| Client CPU for each commit, µs | 39.1; 38.8; 36.4 | 38.7; 36.0; 35.8 | 20 |
+| Median latency at the peak, ms | 33; 35; 31 | 29; 26; 25 | |
+| Its p99 | 203; 159; 211 | 158; 182; 214 | |
+| Median of 3 nodes at 2,000 commits/s, ms | 1.52; 1.89; 1.47 | 1.43; 1.35; 1.40 | No higher |
+| Its p99 | 2.7; 5.1; 4.5 | 2.7; 3.7; 4.3 | No higher |
+
+**The goals for the rate and for CPU time are missed.** The peak on tmpfs was not measured for 60 s.
+
 ## What failed, and wrong guesses
 
 - **Hashes from the I/O threads would remove most of the time.** They gained 13%. The profile stayed flat, with about 100 functions and, by a count, 60 cache lines for each commit.
