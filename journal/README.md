@@ -13,6 +13,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 | 6b8db830 | Release 0.4.0. All later commits belong to 0.5.0 |
 
 [fix-reviews/](fix-reviews) has the model-labelled tests of the fixes of 0.4.0, and [one page](costs-of-0-4-0.md) has their measured cost.
+The work on 0.5.0 has model-labelled tests of [the commit path](release-tests/commit-path-at-db2c88c5.md) and of [the table servers and the archive](release-tests/tables-and-archive-at-db2c88c5.md).
 
 ## Decisions
 
