@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tillerkv VERSION 0.4.0 LANGUAGES CXX)
+project(tillerkv VERSION 0.5.0 LANGUAGES CXX)
 
 option(TILLERKV_TEST_HOOKS "Compile probes and safeguard switches; never for a deployed binary" OFF)
 set(TILLERKV_SANITIZERS "" CACHE STRING "Value for -fsanitize")

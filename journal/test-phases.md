@@ -16,3 +16,10 @@ Moving the clusters' data to tmpfs would also hide slow syncs, but would no long
 | The arcade tests' lease of 0.5 s | The engine takes the TTL as an argument. Only the engine whose lease must expire, and those of `play.py`, keep 0.5 s |
 | Rate limits and `prlimit` as synchronization in `tests/operations` | Transfers are held at a barrier (47117c84). Limits remain where they are the fault itself |
 | Competing consumers, the raw-frame tests and the throttling test | Unchanged. They need syncs of about 90 ms, pauses of seconds, or repeated elections, which the phases make unlikely but do not rule out |
+
+## Failures of the first complete run
+
+The run of db2c88c5 took 2,073 s, beside other builds for its first half. The Python tests took 758 s of that. Two steps failed.
+
+- ThreadSanitizer reported a race between RocksDB's deletion of a table's properties and the release of the same `shared_ptr` in `estimate_content_sizes`. RocksDB is not instrumented, so its own decrement of the count is invisible. The destructor has a suppression.
+- The changelog had a section for 0.5.0, while the packages still had the version 0.4.0. The test for that is in the last phase, so the failure appeared only after 34 minutes.

@@ -37,7 +37,8 @@ The checker once reported a cached snapshot wrongly: rule R5 lets it apply the h
 | 3adf9bf5 | 1 | 46,936 | 35 | Large incompressible values, with faults of log members |
 | b61e362a | 1 | 302,573 | 65 | 76 nodes with hosts. Its server binary equals that of db2c88c5. |
 | db2c88c5 | 3 | 225,749 | 122 | Upgrade with hosts; hosts; large values. On 3 cores. |
-| Total | 18 | 1,240,368 | 814 | 276 of the faults are rolling restarts. |
+| d7dc2e9c | 1 | 64,199 | 30 | Hosts, after the last change of the reservation budget. On 3 cores. |
+| Total | 19 | 1,304,567 | 844 | 276 of the faults are rolling restarts. |
 
 The faults were SIGKILL, SIGTERM, long and repeated short pauses, and full, partial and one-way partitions. They hit leaders, standbys, proxies, table servers, hosts and all servers at once.
 Others cleared the hosts' directory or revoked a host's lease. The longest gap between acknowledgements was 3.4 s; the longest fault of all servers lasted 3 s.
@@ -88,5 +89,5 @@ Each passes without its trigger, and passes at db2c88c5.
 
 ## Later changes
 
-These were made after the test, which therefore does not cover them. Small transactions are [exempt from the budget](../reservation-budget.md), so the two scenarios run with the default budget again.
+Only the run at d7dc2e9c includes these. Small transactions are [exempt from the budget](../reservation-budget.md), so the two scenarios run with the default budget again.
 The `Recorder` accepts a final `conflict` only in seeds with the small budget.
