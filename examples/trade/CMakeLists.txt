@@ -7,7 +7,7 @@ if(TILLERKV_GIT_URL)
   FetchContent_Declare(tillerkv GIT_REPOSITORY ${TILLERKV_GIT_URL} GIT_TAG main)
   FetchContent_MakeAvailable(tillerkv)
 elseif(PROJECT_IS_TOP_LEVEL)
-  find_package(tillerkv 0.4 REQUIRED)
+  find_package(tillerkv 0.5 REQUIRED)
 endif()
 
 add_executable(trade trade.cpp)
