@@ -21,5 +21,6 @@ Moving the clusters' data to tmpfs would also hide slow syncs, but would no long
 
 The run of db2c88c5 took 2,073 s, beside other builds for its first half. The Python tests took 758 s of that. Two steps failed.
 
-- ThreadSanitizer reported a race between RocksDB's deletion of a table's properties and the release of the same `shared_ptr` in `estimate_content_sizes`. RocksDB is not instrumented, so its own decrement of the count is invisible. The destructor has a suppression.
+- ThreadSanitizer reported a race between RocksDB's deletion of a table's properties and the release of the same `shared_ptr` in `estimate_content_sizes`. RocksDB is not instrumented, so its own decrement of the count is invisible. A suppression for RocksDB's destructor was too narrow: the next run reported the deletion of the properties themselves, from another stack.
+  The functions that use shared properties are suppressed instead. In 72 runs of the test's shards, that of `estimate_content_sizes` matched 3 times, and nothing else was reported. The three in `copyable_tables.cpp` follow from reading the code.
 - The changelog had a section for 0.5.0, while the packages still had the version 0.4.0. The test for that is in the last phase, so the failure appeared only after 34 minutes.
